@@ -27,6 +27,7 @@ A switch also needs fresh metadata. Otherwise anyone who can block the server co
 | A command line replaces all caps | 0.6.0. A plain restart removes a traffic cap |
 | The options that it names win | A container's restart reverts the page's lower value |
 | The page always wins | A headless machine could never change a cap again |
-| **An option wins if it differs from the previous command's** | Chosen, with `none` to remove a cap. The command prints the saved caps that differ from its options |
+| An option wins only if it differs from the previous command's | After the page has removed a cap, the same option cannot set it again |
+| **An option wins if it differs from the previous command's, or is stricter** | Chosen, with `none` to remove a cap. The command prints the saved caps that differ from its options |
 
 `join` saves its caps first, and restores them after a refusal. Asking the lab beforehand cannot replace that, because `join` waits for a lab that is down, and may be refused hours later.

@@ -6,7 +6,7 @@
 
 **Cause.** The service names the interpreter of the build that registered it. Only a marker of the installer protected a build.
 
-**Fix.** The marker is gone. A build stays if the systemd unit, the launch agent or the Windows registry value names it, which also protects the registrations of earlier releases.
+**Fix.** A build stays if it has [the marker](0.6-r-clients-1-link-hides-service-build.md), or if the systemd unit, the launch agent or the Windows registry value names it, which also protects the registrations of earlier releases.
 
 **Failed attempt.** Moving the marker in `volunteer install` would not have protected a registration that exists already.
 

@@ -6,6 +6,6 @@
 
 **Cause.** `_delta_log` was skipped as metadata, although only it says which files belong to the table.
 
-**Fix.** A table whose log has a removal, a deletion vector or a checkpoint is refused, locally and in a bucket. Reading the table properly would be a new feature. A table that was vacuumed, or only appended to past a checkpoint, is refused too, and its files can be passed as inputs.
+**Fix.** A table whose log has a removal, a deletion vector or a checkpoint of expired entries is refused, locally and in a bucket. Reading the table properly would be a new feature. A table that was vacuumed, or whose first entries have expired, is refused too, and its files can be passed as inputs.
 
 **Test.** `tests/data/test_managed_directories.py`, with local directories.

@@ -144,7 +144,8 @@ class Machine:
 def machine(tmp_path, dataset, monkeypatch):
     for name in ("home", "server", "other", "bin"):
         (tmp_path / name).mkdir()
-    (tmp_path / "bin/systemctl").write_text("#!/bin/sh\n"), (tmp_path / "bin/systemctl").chmod(0o755)
+    for name in ("systemctl", "sync"):  # The real sync waits for the writes of all other tests.
+        (tmp_path / "bin" / name).write_text("#!/bin/sh\n"), (tmp_path / "bin" / name).chmod(0o755)
     monkeypatch.setenv("HOME", str(tmp_path / "home"))
     monkeypatch.setenv("PATH", f"{tmp_path / 'bin'}:{os.environ['PATH']}")
     monkeypatch.delenv("XDG_CONFIG_HOME", raising=False)

@@ -26,6 +26,9 @@ ADDITION = '{"add": {"path": "a.txt", "deletionVector": null}}\n'
         ({"data/_delta_log/1.json": ADDITION + '{"remove": {"path": "a.txt"}}'}, ".", "Delta table"),
         ({"data/_delta_log/1.json": ADDITION.replace("null", "{}")}, "data", "Delta table"),
         ({"data/_delta_log/10.checkpoint.parquet": ""}, ".", "Delta table"),
+        ({"data/_delta_log/1.checkpoint.parquet": "", "data/_delta_log/1.json": ADDITION}, ".", "Delta table"),
+        ({f"data/_delta_log/{name}": ADDITION for name in ("0.json", "1.json", "1.checkpoint.parquet")}, ".", ""),
+        ({".cache/huggingface/download/other/b.txt.lock": ""}, "data", ""),
     ],
 )
 def test_directory_is_refused_if_its_records_contradict_its_files(tmp_path, files, argument, cause):

@@ -2,13 +2,15 @@ import json
 import plistlib
 import shlex
 import sys
+from types import SimpleNamespace
 
 import pytest
 
 from swarmpipe.cli import join
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.invite import Invite, format_invite
-from swarmpipe.volunteer import autostart
+from swarmpipe.volunteer import autostart, builds
+from swarmpipe.volunteer.saved_caps import read_saved_caps, save_page_caps
 from swarmpipe.volunteer.state_files import VolunteerFiles
 from tests.cli.commands import capture_command, get_error, run_command
 
@@ -144,3 +146,52 @@ def test_moved_directory_trusts_its_own_root(tmp_path, starts):
     (root_path := tmp_path / ".swarmpipe/program/root.json").touch()
     run_command("volunteer", "run")
     assert starts[0].auto_update == str(root_path)
+
+
+@pytest.mark.parametrize("command", [("join",), ("volunteer", "install")])
+@pytest.mark.parametrize("page_caps", [(None, None), (500.0, None)])
+def test_repeated_option_tightens_a_cap_that_the_page_has_loosened(tmp_path, starts, command, page_caps):
+    files, names = VolunteerFiles(tmp_path / ".swarmpipe"), ("monthly_traffic_gb", "hours", "only_when_idle")
+    command = (*command, INVITE, "--monthly-traffic-gb=100", "--hours=22-7", "--only-when-idle")
+    run_command(*command)
+    save_page_caps(files, dict(zip(names, (*page_caps, False), strict=True)))
+    run_command(*command)
+    assert [read_saved_caps(files)[name] for name in names] == [100, "22-7", True]
+
+
+def test_build_of_the_login_service_stays_after_a_link_has_replaced_its_directory(tmp_path, monkeypatch):
+    directory = tmp_path / "worker"
+    for version in ("100.0", "101.0", "102.0", "103.0"):
+        (directory / "program/builds" / version).mkdir(parents=True)
+    for version in ("100.0", "101.0"):
+        with monkeypatch.context() as patch:
+            patch.setattr(builds, "get_package_version", lambda _, version=version: version)
+            patch.setattr("sys.executable", f"{directory}/program/builds/{version}/bin/python3")
+            run_command("volunteer", "install", INVITE, "--directory", directory)
+    directory.symlink_to(directory.rename(tmp_path / "larger disk"))
+    monkeypatch.setattr(builds, "read_root", lambda _: (b"", ""))
+    build_directory = builds.BuildDirectory(directory, directory)
+    build_directory.confirm_build(build_directory.get_build("103.0"), build_directory.get_build("102.0"))
+    assert sorted(path.name for path in directory.glob("program/builds/*")) == ["101.0", "102.0", "103.0"]
+
+
+@pytest.mark.parametrize(("cap_gb", "expected_gb"), [(0.1, 4), (2, 2)])
+def test_failed_join_keeps_no_cap_below_the_need_of_a_stage(tmp_path, starts, monkeypatch, cap_gb, expected_gb):
+    run_command("join", INVITE, "--max-memory-gb=4")
+    (files := VolunteerFiles(tmp_path / ".swarmpipe")).min_caps.write_text('{"max_memory_gb": 1}')
+    incarnations = iter([1, 2])  # The run accepts the start.
+    monkeypatch.setattr("swarmpipe.volunteer.saved_caps._read_incarnation", lambda _: next(incarnations))
+    monkeypatch.setattr(join, "start_worker", lambda _: 1)
+    assert capture_command("join", INVITE, f"--max-memory-gb={cap_gb}")[0] == 1
+    assert read_saved_caps(files)["max_memory_gb"] == expected_gb
+
+
+def test_first_restart_after_an_update_keeps_the_cap_of_the_page(tmp_path, starts, monkeypatch):
+    (files := VolunteerFiles(tmp_path / ".swarmpipe")).create_directory()
+    launcher = SimpleNamespace(options={"invite": INVITE, "monthly_traffic_gb": 500.0})  # of release 0.6.0
+    monkeypatch.setattr("swarmpipe.volunteer.launcher_input.LauncherInput", lambda: launcher)
+    monkeypatch.setattr(join, "run_worker", lambda *_: None)
+    run_command("volunteer", "run", "--launched")
+    save_page_caps(files, {"monthly_traffic_gb": 100.0})
+    run_command("join", INVITE, "--monthly-traffic-gb=500")
+    assert starts[0].monthly_traffic_gb == 100

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import pty
+import shutil
 import subprocess
 import termios
 
@@ -15,6 +16,9 @@ from tests.volunteer.releases import ReleaseServer
 def server(tmp_path, monkeypatch):
     (home := tmp_path / "Zoë's $home").mkdir()
     monkeypatch.setenv("HOME", str(home))
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin/sync").symlink_to(shutil.which("true"))  # The real one waits for the writes of all other tests.
+    monkeypatch.setenv("PATH", f"{tmp_path / 'bin'}:{os.environ['PATH']}")
     with ReleaseServer(tmp_path) as server:
         server.home, server.signed_directory = home, server.publish_release("2.0")
         yield server
@@ -91,3 +95,14 @@ def test_installer_replaces_another_build_of_its_version(server):
     assert run_installer(server, "INVITE", "--auto-update").returncode == 0
     (build,) = (server.home / ".swarmpipe/program/builds").iterdir()
     assert "corrected" in (build / "bin/python3").read_text()
+
+
+@pytest.mark.parametrize("fault", ["kill -HUP $PPID", "kill -TERM $PPID", "false"])
+def test_installer_that_ends_between_its_renames_keeps_the_installed_build(server, monkeypatch, fault):
+    assert run_installer(server, "INVITE", "--auto-update").returncode == 0
+    script = f'#!/bin/sh\n{shutil.which("mv")} "$@" && case $2 in */replaced) {fault} ;; esac\n'
+    (path := server.home / "mv").write_text(script), path.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{server.home}:{os.environ['PATH']}")
+    assert run_installer(server, "INVITE", "--auto-update").returncode == 1
+    subprocess.run([server.home / ".local/bin/swarmpipe", "volunteer", "open"], check=True)
+    assert read_arguments(server) == ["volunteer", "open"]

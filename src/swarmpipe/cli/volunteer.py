@@ -216,7 +216,7 @@ def run_check_install(arguments: argparse.Namespace) -> None:
 def run_install(arguments: argparse.Namespace) -> None:
     from swarmpipe.protocol.invite import format_invite
     from swarmpipe.storage.files import write_durably
-    from swarmpipe.volunteer.autostart import create_service
+    from swarmpipe.volunteer.builds import install_service
     from swarmpipe.volunteer.saved_caps import save_command_caps
     from swarmpipe.volunteer.state_files import VolunteerFiles
 
@@ -227,7 +227,7 @@ def run_install(arguments: argparse.Namespace) -> None:
     save_command_caps(files, named_caps)
     write_durably(files.autostart, [join.encode_options(arguments, invite=invite)], private=True)
     files.finished.unlink(missing_ok=True)
-    location = create_service(arguments.directory).install()
+    location = install_service(arguments.directory)
     print(f"The worker is starting, and will start at each login ({location}).")
     print("`swarmpipe volunteer status` shows it, and `swarmpipe volunteer uninstall` removes it.")
 
@@ -271,9 +271,11 @@ def run_installed(arguments: argparse.Namespace) -> int | None:
 
     if arguments.launched:
         from swarmpipe.volunteer.builds import update_command
+        from swarmpipe.volunteer.saved_caps import record_launcher_caps
 
         update_command(arguments.directory)
         launcher = LauncherInput()
+        record_launcher_caps(VolunteerFiles(arguments.directory), launcher.options)
         join.run_worker(_create_join_arguments(launcher.options, arguments.directory), launcher)
         return None
     files = VolunteerFiles(arguments.directory)

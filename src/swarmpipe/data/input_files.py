@@ -99,9 +99,8 @@ def list_input_files(
             _is_hub_cache(path),
             resolved.name == "snapshots" and _is_hub_cache(resolved.parent),
         )
-        check_hub_download(path)
-        for entry in sorted(filter(Path.is_file, path.glob(f"{DELTA_LOG_NAME}/*"))):
-            check_delta_log(entry)
+        check_hub_download(path, path)
+        check_delta_log(sorted(filter(Path.is_file, path.glob(f"{DELTA_LOG_NAME}/*"))))
         for entry in sorted(path.iterdir()):
             if _is_metadata(entry, file_format, output_directory) or (is_hub_cache and entry.name != "snapshots"):
                 skipped_paths.append(entry)
@@ -114,9 +113,9 @@ def list_input_files(
         items, first_index = list_remote_files(url), len(files)
         datasets = {parts[:-2] for _, parts in items if "/".join(parts[-2:]) in DATASET_MARKERS}
         datasets |= {parts[:-1] for path, parts in items if parts and path.suffix == ".tokens"}
+        for log_parts in sorted({parts[:-1] for _, parts in items if parts[-2:-1] == (DELTA_LOG_NAME,)}):
+            check_delta_log([path for path, parts in items if parts[:-1] == log_parts])
         for path, parts in items:
-            if parts[-2:-1] == (DELTA_LOG_NAME,):
-                check_delta_log(path)
             is_in_dataset = any(parts[:count] in datasets for count in range(len(parts)))
             is_description = bool(parts) and _is_description(path, file_format)
             if is_in_dataset or is_description or any(map(METADATA_PATTERN.fullmatch, parts)):
@@ -136,7 +135,7 @@ def list_input_files(
             if output_directory is not None and path.resolve().is_relative_to(output_directory.resolve()):
                 raise UserError(f"input {path} is in --output-directory={output_directory}; choose another directory")
             for directory in path.resolve().parents if path.is_dir() else ():
-                check_hub_download(directory)
+                check_hub_download(directory, path.resolve())
             add_path(path, None)
     except (OSError, RuntimeError) as error:  # Before Python 3.13, a loop of links raises RuntimeError.
         raise UserError(f"cannot read the inputs: {error}") from error

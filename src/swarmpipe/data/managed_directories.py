@@ -1,6 +1,7 @@
 """Refuses a directory whose tool has recorded that its files are not the corpus. A listing skips those records."""
 
 import re
+from collections.abc import Sequence
 from pathlib import Path
 
 from swarmpipe.data.remote_files import RemotePath
@@ -10,10 +11,10 @@ DELTA_LOG_NAME = "_delta_log"
 DELETION_PATTERN = re.compile(rb'"(remove|deletionVector)"\s*:\s*\{')
 
 
-def check_hub_download(directory: Path) -> None:
-    """directory may be the --local-dir of `hf download`, or a repository in its cache."""
+def check_hub_download(directory: Path, input_directory: Path) -> None:
+    """directory contains input_directory, and may be the --local-dir of `hf download` or a repository in its cache."""
     records = directory / ".cache/huggingface/download"
-    for path in sorted(records.rglob("*.lock")):
+    for path in sorted((records / input_directory.relative_to(directory)).rglob("*.lock")):
         data_path = directory / path.relative_to(records).with_suffix("")
         if not (data_path.exists() or path.with_suffix(".metadata").exists()):
             raise UserError(f"{data_path} is an unfinished download; repeat `hf download`, or delete {path}")
@@ -22,10 +23,13 @@ def check_hub_download(directory: Path) -> None:
             raise UserError(f"{path} is an unfinished download; repeat `hf download`, or delete that file")
 
 
-def check_delta_log(path: Path | RemotePath) -> None:
-    """path is a file in the log of a Delta table. A checkpoint may stand for deletions whose entries are gone."""
-    with path.open("rb") as stream:
-        if ".checkpoint." in path.name or (path.suffix == ".json" and DELETION_PATTERN.search(stream.read())):
+def check_delta_log(paths: Sequence[Path | RemotePath]) -> None:
+    """paths are the files of one table's log. Its oldest entries expire, and a checkpoint may hide their deletions."""
+    is_complete = any(re.fullmatch(r"0+\.json", path.name) for path in paths)
+    for path in paths:
+        with path.open("rb") as stream:
+            has_deletion = path.suffix == ".json" and DELETION_PATTERN.search(stream.read())
+        if has_deletion or (".checkpoint." in path.name and not is_complete):
             raise UserError(
                 f"{path} shows that the files of this Delta table can hold deleted and repeated rows; export the table "
                 "as plain Parquet, or pass its current files as inputs"

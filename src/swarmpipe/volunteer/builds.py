@@ -37,6 +37,7 @@ from swarmpipe.volunteer.state_files import VolunteerFiles, read_optional_text
 MAX_DAILY_DOWNLOAD_COUNT = 4
 SELF_TEST_TIMEOUT_S = 600.0
 MANIFEST_FILE_NAME = "manifest.json"  # a _Manifest, in each build that stage_release has unpacked
+INSTALLED_FILE_NAME = "installed"  # in the build that has registered the login service
 HIDDEN_WINDOW_FLAGS = getattr(subprocess, "CREATE_NO_WINDOW", 0)
 
 
@@ -84,6 +85,18 @@ def update_command(worker_directory: Path) -> None:
             write_durably(new_path := path.with_suffix(".new"), [COMMAND_SCRIPT.encode()])
             new_path.chmod(path.stat().st_mode)
             new_path.replace(path)
+
+
+def install_service(worker_directory: Path) -> str:
+    """Return where the service is registered. Its build gets a mark, since a move can hide the registration."""
+    builds_path = VolunteerFiles(worker_directory).program / "builds"
+    if (prefix := builds_path / get_own_build().version).is_dir():
+        write_durably(prefix / INSTALLED_FILE_NAME, [])
+    location = create_service(worker_directory).install()
+    for path in builds_path.glob(f"*/{INSTALLED_FILE_NAME}"):
+        if path.parent != prefix:
+            path.unlink(missing_ok=True)
+    return location
 
 
 def _hash_file(path: Path) -> str:
@@ -172,6 +185,7 @@ class BuildDirectory:
         service = create_service(self.path.parent)
         for prefix in self.path.glob("builds/[0-9]*"):
             is_needed = prefix.name == get_own_build().version or service.starts_build(prefix.name)
+            is_needed |= (prefix / INSTALLED_FILE_NAME).exists()
             if not is_needed and is_obsolete(self.get_build(prefix.name)):
                 self.discard_verification()
                 delete_directory(prefix)

@@ -38,11 +38,18 @@ def read_saved_caps(files: VolunteerFiles) -> dict[str, Any]:
     return caps | saved_caps
 
 
-def save_page_caps(files: VolunteerFiles, named_caps: Mapping[str, Any]) -> None:
-    """Raise UserError for a cap with which the worker would exit. A running worker restarts when the file changes."""
+def _find_cap_rejection(files: VolunteerFiles, named_caps: Mapping[str, Any]) -> str:
+    """Return why the worker would exit with named_caps, or "" if they hold a stage."""
     for name, min_gb in read_options(files.min_caps).items():
         if (named_caps.get(name) or min_gb) < min_gb:
-            raise UserError(f"{name.split('_')[1].capitalize()}: a stage needs about {format_bytes(1e9 * min_gb)}")
+            return f"{name.split('_')[1].capitalize()}: a stage needs about {format_bytes(1e9 * min_gb)}"
+    return ""
+
+
+def save_page_caps(files: VolunteerFiles, named_caps: Mapping[str, Any]) -> None:
+    """A running worker restarts when the file changes."""
+    if rejection := _find_cap_rejection(files, named_caps):
+        raise UserError(rejection)
     if not named_caps.items() <= (caps := read_saved_caps(files)).items():
         write_durably(files.caps, [msgspec.json.encode(caps | dict(named_caps))])
 
@@ -50,23 +57,42 @@ def save_page_caps(files: VolunteerFiles, named_caps: Mapping[str, Any]) -> None
 def merge_command_caps(files: VolunteerFiles, named_caps: Mapping[str, Any]) -> dict[str, Any]:
     """Return the saved caps with the changes of a command line.
 
-    An option that repeats its value of the previous command is no change, or each restart of a container would revert
-    the page's changes.
+    An option that repeats its value of the previous command can only tighten a cap, or each restart of a container
+    would revert the page's lower value.
     """
-    previous_caps = read_options(files.command_caps)
-    return read_saved_caps(files) | dict(named_caps.items() - previous_caps.items())
+    caps, previous_caps = read_saved_caps(files), read_options(files.command_caps)
+    return caps | {
+        name: value
+        for name, value in named_caps.items()
+        if (name, value) not in previous_caps.items() or _is_stricter(name, value, caps[name])
+    }
+
+
+def _is_stricter(name: str, value: Any, saved_value: Any) -> bool:
+    return bool(value) and (not saved_value or (name not in ("hours", "billing_day") and value < saved_value))
 
 
 def save_command_caps(files: VolunteerFiles, named_caps: Mapping[str, Any]) -> None:
     for path, caps in [(files.caps, merge_command_caps(files, named_caps)), (files.command_caps, named_caps)]:
-        if caps != read_options(path):
+        if caps != read_options(path) or not path.exists():
             write_durably(path, [msgspec.json.encode(caps)])
+
+
+def record_launcher_caps(files: VolunteerFiles, options: Mapping[str, Any]) -> None:
+    """options are those of a launcher's command line, whose caps release 0.6.0 has not recorded."""
+    if not files.command_caps.exists():
+        caps = {name: value for name, value in options.items() if value != DEFAULT_CAPS.get(name, value)}
+        with contextlib.suppress(OSError):  # a full disk
+            write_durably(files.command_caps, [msgspec.json.encode(caps)])
 
 
 def apply_command_caps(
     files: VolunteerFiles, named_caps: Mapping[str, Any], run_worker: Callable[[], int | None]
 ) -> int | None:
-    """Save the caps, and return the exit status of run_worker. Restore the earlier caps if the run refuses it."""
+    """Save the caps, and return the exit status of run_worker. Restore the earlier caps if the run refuses it.
+
+    A member starts even with a cap that holds no stage, to answer its open audits. Its exit then counts as a refusal.
+    """
     check_worker_directory(directory := files.directory.parent)
     files.check_stopped()
     files.create_directory()
@@ -82,7 +108,7 @@ def apply_command_caps(
     try:
         return (exit_status := run_worker())
     finally:
-        is_refused = exit_status and _read_incarnation(directory) == incarnation
+        is_refused = exit_status and (_read_incarnation(directory) == incarnation or _find_cap_rejection(files, caps))
         if (
             is_refused
             and read_optional_text(files.caps) == saved_text

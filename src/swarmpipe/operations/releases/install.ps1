@@ -55,6 +55,9 @@ try {
         Move-Item -Force -LiteralPath "$partial/$name" -Destination "$program/$name"
     }
 } finally {
+    if ((Test-Path -LiteralPath "$partial/replaced") -and -not (Test-Path -LiteralPath $build)) {
+        [IO.Directory]::Move("$partial/replaced", $build)
+    }
     Remove-Item -Recurse -Force -LiteralPath $partial -ErrorAction SilentlyContinue
     foreach ($path in @("$program/builds", $program) + @($directory) * [int]$isNewDirectory) {
         if (-not (Get-ChildItem -Force -LiteralPath $path)) { Remove-Item -LiteralPath $path }

@@ -43,6 +43,8 @@ download_build() {
 }
 
 delete_partial() {
+    trap '' HUP INT TERM
+    [ -e "$build" ] || [ ! -e "$partial/replaced" ] || mv "$partial/replaced" "$build"
     rm -rf "$partial"
     # rmdir removes only what is empty, as after a refused first installation.
     rmdir "$program/builds" "$program" 2>/dev/null || true

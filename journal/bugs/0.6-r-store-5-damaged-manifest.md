@@ -8,6 +8,8 @@
 
 **Fix.** `fetch_manifest` rebuilds a damaged manifest, for every command that reads one. The key has the entry count, so the entries of an interrupted backup stay excluded. A directory has the files beside its store. A bucket has the description and the authority's certificate in `labs/`. An unavailable manifest is still an error. A second copy of the manifest would not have helped existing backups.
 
+**Twin.** A damaged record of an earlier lossy restore, in `successors/`, also made its backup unrestorable. Its key still proves that the later lab exists, so the restore now asks for consent to the loss (`test_backup_with_a_damaged_record_of_an_earlier_restore_is_restored`). In a lab's store, that record bounds the log, and stays required.
+
 **Cost.** None for an intact backup.
 
 **Tests.** In `tests/cli/test_backup_faults.py`: `test_backup_whose_manifest_is_damaged_is_restored_up_to_that_manifest` and `test_directory_whose_manifest_is_damaged_still_leads_to_its_lab`.

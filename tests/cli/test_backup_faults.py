@@ -280,3 +280,14 @@ def test_backup_names_the_absent_builds_of_the_latest_release(lab):
         use_store(lab.coordinators[0], lambda store, serial=serial, data=data: store.put(get_index_key(serial), data))
     use_store(lab.coordinators[0], lambda store: blobs.put_file(store, get_build_key("present"), iter([b"build"])))
     assert re.findall(r"has the file (\S+)\.", lab.back_up()) == [get_build_key("absent")]
+
+
+def test_backup_with_a_damaged_record_of_an_earlier_restore_is_restored(lab, monkeypatch):
+    lab.back_up()
+    shutil.rmtree(lab.lab)
+    run_command(*lab.get_restore_command("--yes", name="first"))
+    (key,) = use_store(lab.backup, lambda store: store.list_keys(store_copy.SUCCESSOR_PREFIX))
+    inject_fault(monkeypatch, lab, lab.backup, key, "flip", random.Random(SEED))
+    assert "whose lab was not found" in get_error(*lab.get_restore_command())
+    run_command(*lab.get_restore_command("--yes"))
+    assert read_state(lab.root / "new").step == 1

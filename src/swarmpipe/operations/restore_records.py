@@ -4,6 +4,7 @@ A lossless restore puts its start, its marker and its Successor in this order, a
 marker therefore stands for a lab, unless the lab's current store has the start without the Successor.
 """
 
+import contextlib
 from dataclasses import dataclass, field
 from typing import Literal, Self
 
@@ -12,7 +13,7 @@ import msgspec
 from swarmpipe.operations.store_copy import SUCCESSOR_PREFIX
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.runlog.stored_log import GENERATION_PREFIX
-from swarmpipe.store.base import Store
+from swarmpipe.store.base import DamagedObjectError, Store
 
 RecordSuffix = Literal["", "-started", "-abandoned"]
 
@@ -36,7 +37,8 @@ class RestoreRecords:
     successors: dict[int, Successor] = field(default_factory=dict)  # by generation
 
     @classmethod
-    async def fetch(cls, store: Store) -> Self:
+    async def fetch(cls, store: Store, is_backup: bool = False) -> Self:
+        """A backup's Successor proves only that its generation exists, which the key of a damaged one shows too."""
         records = cls()
         for key in [*await store.list_keys(GENERATION_PREFIX), *await store.list_keys(SUCCESSOR_PREFIX)]:
             if not (number := key.partition("/")[2].partition("-")[0]).isdigit():
@@ -47,5 +49,6 @@ class RestoreRecords:
             elif key == get_successor_key(generation, "-abandoned"):
                 records.abandoned_generations.add(generation)
             elif key == get_successor_key(generation):
-                records.successors[generation] = decode(await store.get(key) or b"", Successor)
+                with contextlib.suppress(*[DamagedObjectError] * is_backup):
+                    records.successors[generation] = decode(await store.get(key) or b"", Successor)
         return records

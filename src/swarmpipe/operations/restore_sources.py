@@ -109,7 +109,7 @@ async def open_source(location: str, stack: AsyncExitStack) -> Source:
         source.is_backup, source.entry_count, source.files = True, manifest.position.entry_count, manifest.files
     elif not source.is_backup and await read_generation(source.store) is None:
         raise UnusableSourceError(f"{location} holds no run")
-    source.records = await RestoreRecords.fetch(source.store)
+    source.records = await RestoreRecords.fetch(source.store, source.is_backup)
     if not source.is_backup:
         counts = [item.entry_count for item in source.records.successors.values() if item.entry_count]
         source.entry_count = min(counts, default=None)

@@ -291,3 +291,11 @@ def test_backup_with_a_damaged_record_of_an_earlier_restore_is_restored(lab, mon
     assert "whose lab was not found" in get_error(*lab.get_restore_command())
     run_command(*lab.get_restore_command("--yes"))
     assert read_state(lab.root / "new").step == 1
+
+
+def test_restore_with_the_authority_announces_that_it_ends_an_unfenced_lab(lab):
+    lab.back_up()
+    authority = shutil.copytree(lab.coordinators[0] / "authority", lab.root / "authority")
+    shutil.rmtree(lab.lab)
+    assert "ends the old one" in get_error(*lab.get_restore_command("--authority", authority))
+    assert "ends the old one" not in get_error(*lab.get_restore_command())

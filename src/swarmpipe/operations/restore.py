@@ -179,6 +179,8 @@ class _Restore:
                 "most of its coordinators on their own machines, and give that lab's directory as the source. Start "
                 "none on an old copy."
             )
+        if consequences and self._fence_error and self._predecessor.authority:
+            consequences["loss"] += " Once started, the new lab ends the old one for good as soon as it reaches it."
         entry_count = self._state.entry_count
         self._confirmation.require_consent(consequences | self._consequences, entry_count, self._request.is_outdated)
 

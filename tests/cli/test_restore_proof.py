@@ -21,7 +21,7 @@ from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.lab_records import put_lab_record, put_missing_position
 from swarmpipe.runlog.stored_log import read_generation, write_marker
-from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.errors import ProtocolError, UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.store import locations
 from swarmpipe.store.base import DamagedObjectError
@@ -124,6 +124,17 @@ def test_successor_with_a_lower_generation_fences_the_returning_lab(lab, monkeyp
     monkeypatch.setattr(fencing, "SUCCESSOR_POLL_INTERVAL_S", None)  # A second poll fails the test.
     run_event_loop(fencing.watch_successors(directory, store, mock.Mock()))
     assert run_event_loop(read_generation(store)) == 1
+
+
+def test_public_certificate_of_a_restore_that_never_starts_fences_nothing(lab):
+    old = LabDirectory.open(lab.lab.rename(lab.root / "unreachable") / "coordinator-0")
+    run_command(*lab.get_restore_command("--yes", "--authority", old.path))
+    pem, store, endpoint = (lab.root / "new/admin/authority.pem").read_bytes(), MemoryStore(), mock.Mock()
+    fencing._serve_announcements(old, store, endpoint)
+    for signature in (b"", old.load_authority().sign_announcement()):
+        with pytest.raises(ProtocolError, match="signature"):
+            run_event_loop(endpoint.register.call_args.args[1](None, fencing.AnnounceAuthority(pem, signature)))
+    assert run_event_loop(read_generation(store)) is None
 
 
 @pytest.mark.parametrize("is_endorsed", [False, True])

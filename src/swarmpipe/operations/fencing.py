@@ -19,7 +19,7 @@ from swarmpipe.store.base import Store
 from swarmpipe.store.directory import STORE_DIRECTORY_NAME
 from swarmpipe.store.original import is_copy, mark_original
 from swarmpipe.transport.anonymous import AuthorityCertificate, GetAuthority, call_anonymously
-from swarmpipe.transport.certificates import compute_fingerprint, list_fingerprints, read_rank
+from swarmpipe.transport.certificates import compute_fingerprint, list_fingerprints, read_rank, verify_announcement
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 SUCCESSOR_POLL_INTERVAL_S = 10.0
@@ -30,6 +30,7 @@ class AnnounceAuthority(msgspec.Struct, frozen=True):
     """The reply is None, once the receiver is fenced or has found that this authority does not succeed its own."""
 
     pem: Annotated[bytes, msgspec.Meta(max_length=1 << 16)]
+    signature: bytes = b""  # pem is public, and a restore that is never started has one too
 
 
 async def probe_authorities(contacts: Iterable[Contact], authority_pems: Iterable[bytes]) -> dict[str, bytes]:
@@ -66,7 +67,7 @@ async def claim_store(coordinator: Coordinator) -> None:
 
 async def announce_succession(lab: LabDirectory) -> None:
     """Show this lab's authority at the addresses of its unfenced predecessors, until each has fenced itself."""
-    message = AnnounceAuthority(lab.credentials.authority_pem)
+    message = AnnounceAuthority(lab.credentials.authority_pem, lab.load_authority().sign_announcement())
     first_fingerprint = list_fingerprints(message.pem)[-1]
 
     async def announce_until_fenced(contact: Contact) -> None:
@@ -81,13 +82,14 @@ async def announce_succession(lab: LabDirectory) -> None:
 
 
 def _serve_announcements(lab: LabDirectory, store: Store, endpoint: Endpoint) -> None:
-    """Anyone may send one, since only this lab's own authority can have endorsed a successor."""
+    """Anyone may send one, since only this lab's own authority can have endorsed the key that signs it."""
 
     async def handle_announcement(connection: Connection, message: AnnounceAuthority) -> None:
         try:
             predecessor_fingerprints = list_fingerprints(message.pem)[1:]
+            verify_announcement(message.pem, message.signature)
         except Exception as error:  # A stranger's certificate can raise any error of the parser.
-            raise ProtocolError(f"the announced authority is no valid certificate: {error}") from error
+            raise ProtocolError(f"the announced authority lacks a valid certificate or signature: {error!r}") from error
         if compute_fingerprint(lab.credentials.authority_pem) in predecessor_fingerprints:
             await write_marker(store, lab.description.generation + 1)  # The endorsement does not cover its generation.
 

@@ -24,6 +24,7 @@ VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 # The extension of a restored lab's authority: its predecessor's signature of its key, and that one's certificate.
 PREDECESSOR_OID = x509.ObjectIdentifier("2.25.48191533241839398826778824626510265093")
 SIGNATURE_SIZE = 64
+ANNOUNCEMENT = b"swarmpipe: this lab has started, and replaces those that it succeeds"
 
 AUTHORITY_FILE = "authority.pem"
 AUTHORITY_KEY_FILE = "authority.key"
@@ -87,6 +88,14 @@ def _encode_succession(public_key: CertificatePublicKeyTypes) -> bytes:
     return b"swarmpipe successor " + public_key.public_bytes(serialization.Encoding.DER, key_format)
 
 
+def verify_announcement(authority_pem: bytes, signature: bytes) -> None:
+    """Raise InvalidSignature unless signature is that authority's result of sign_announcement."""
+    public_key = x509.load_pem_x509_certificate(authority_pem).public_key()
+    if not isinstance(public_key, Ed25519PublicKey):
+        raise InvalidSignature("the authority has no Ed25519 key")
+    public_key.verify(signature, ANNOUNCEMENT)
+
+
 def verify_certificate(certificate: x509.Certificate, authority_pem: bytes, authority_fingerprint: bytes) -> None:
     """Raise ProtocolError unless authority_pem issued certificate, and has or succeeds authority_fingerprint."""
     try:
@@ -136,6 +145,9 @@ class CertificateAuthority:
         self._name = x509.load_pem_x509_certificate(certificate_pem).subject
         self.certificate_pem = certificate_pem
         self.fingerprint = compute_fingerprint(certificate_pem)
+
+    def sign_announcement(self) -> bytes:
+        return self._key.sign(ANNOUNCEMENT)
 
     @classmethod
     def create(cls, run_name: str, predecessor: "CertificateAuthority | None" = None, generation: int = 0) -> Self:

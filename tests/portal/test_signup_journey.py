@@ -179,7 +179,14 @@ def test_key_of_the_portal_obtains_no_invite_without_a_login_for_it(site):
         replace(stolen, id_token=f"eyJhbGciOiJub25lIn0.{claims}."),  # {"alg":"none"}
         *(create_request(site, "erin", 1001, **{name: "other"}) for name in ("sub", "aud", "iss", "nonce")),
     ]
-    results = [call_coordinator(site.lab / "portal", [request], SignupResult)[0] for request in (valid, *forgeries)]
+
+    def request_invite(request):
+        """The running portal has the same key, so its connection can replace this one. It repeats such requests too."""
+        while isinstance(result := call_coordinator(site.lab / "portal", [request], SignupResult)[0], UnavailableError):
+            time.sleep(0.1)
+        return result
+
+    results = list(map(request_invite, (valid, *forgeries)))
     assert ["could not verify" in result.rejection for result in results] == [False] + [True] * len(forgeries)
     assert len(read_invite_states(site, results[0].account)) == 1
 

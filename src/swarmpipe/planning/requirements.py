@@ -13,10 +13,13 @@ from swarmpipe.model.layout import (
     get_published_size,
     get_quantized_size,
 )
+from swarmpipe.optimization.contribution_format import get_contribution_size
+from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS, get_checked_steps
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.verification.memory import estimate_check_bytes
-from swarmpipe.worker.memory import MAX_MEMORY_SHARE, estimate_memory_bytes
+from swarmpipe.worker.averaging.tile_states import RETAINED_PLAN_COUNT
+from swarmpipe.worker.memory import MAX_INPUT_RATIO, MAX_MEMORY_SHARE, estimate_memory_bytes, estimate_unspillable_bytes
 
 RECOMPUTED_PASS_COUNT = 4
 EXPERT_BLOCK_COST = 1.35  # an operation's time in 20b-moe over that in 20b; journal/expert-kernels.md
@@ -97,6 +100,15 @@ def _estimate_pass_bytes(config: RunConfig) -> float:
     )
 
 
+def _estimate_aggregation_bytes(layout: StageLayout) -> float:
+    """Return the disk for tiles. In a stage of few replicas, one can be the aggregator or auditor of every tile."""
+    state_bytes = sum(map(get_state_size, layout.tiles))
+    retained_bytes = (1 + RETAINED_PLAN_COUNT + 1) * state_bytes  # the new, the recent and one older that the log names
+    evidence_bytes = state_bytes + MAX_INPUT_RATIO * get_contribution_size(layout)  # the parent states and the inputs
+    spilled_bytes = evidence_bytes + state_bytes
+    return retained_bytes + evidence_bytes + spilled_bytes
+
+
 def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     config = layout.config
     snapshot_bytes, published_bytes = (
@@ -110,10 +122,15 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     # The evidence of a pass keeps the terms of its offset after they are saved.
     update_count = config.max_unsaved_updates + config.revertible_step_count * config.optimizer.local_steps
     evidence_bytes = update_count * update_bytes + _estimate_pass_bytes(config)
+    memory_bytes = estimate_memory_bytes(layout, precision) + estimate_unspillable_bytes(layout)
     return Requirements(
-        memory_bytes=(memory_bytes := estimate_memory_bytes(layout, precision)),
+        memory_bytes=memory_bytes,
         auditing_memory_bytes=(memory_bytes + estimate_check_bytes(layout)) / MAX_MEMORY_SHARE,
-        disk_bytes=checkpoint_bytes + snapshot_bytes + evidence_bytes + 2 * MAX_FILE_BYTES,
+        disk_bytes=checkpoint_bytes
+        + snapshot_bytes
+        + evidence_bytes
+        + _estimate_aggregation_bytes(layout)
+        + 2 * MAX_FILE_BYTES,
         download_bytes=estimate_download_bytes(layout),
     )
 

@@ -5,14 +5,16 @@ import itertools
 import tempfile
 import threading
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
+from typing import Any
 
 from swarmpipe.protocol.blobs import Blob, Chunk, hash_chunks
 from swarmpipe.runtime.machine import release_free_memory
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES, MappedChunks
 
 NEGLIGIBLE_SHARE = 0.001  # A smaller reservation takes effect at the next spill_excess.
+BATCH_BYTES = 4 * MAX_HEAP_BYTES  # of the small blobs that share a file, since each mapping costs a descriptor
 
 
 class BudgetedChunks(list[Chunk]):
@@ -38,11 +40,28 @@ class BudgetedChunks(list[Chunk]):
         self.heap_bytes -= byte_count
 
 
+class ChunkRange(Sequence[Chunk]):
+    """A view of consecutive chunks of a BudgetedChunks, which follows them into a file."""
+
+    def __init__(self, chunks: BudgetedChunks, indices: range) -> None:
+        self._chunks = chunks
+        self._indices = indices
+
+    def __len__(self) -> int:
+        return len(self._indices)
+
+    def __getitem__(self, index: int | slice) -> Any:
+        if isinstance(index, slice):
+            return [self._chunks[position] for position in self._indices[index]]
+        return self._chunks[self._indices[index]]
+
+
 class HeapBudget:
     """Lets large blobs stay on the heap, up to max_bytes in all, which spares the disk. Thread-safe."""
 
     def __init__(self, max_bytes: int, spill_directory: Path) -> None:
         self.max_bytes = max_bytes
+        self.unspillable_bytes = 0  # of max_bytes, the most that training needs at once, even beside a replay
         # This gets the free bytes after each spill_excess, and releases the part of a cache that exceeds them.
         self.shrink_cache: Callable[[int], None] = lambda max_bytes: None
         self._directory = spill_directory
@@ -63,6 +82,18 @@ class HeapBudget:
             with self._lock:
                 blob.chunks = self._holders[next(self._indices)] = BudgetedChunks(blob.chunks, is_long_lived)
         return blob
+
+    def add_batch(self, blobs: Iterable[Blob]) -> None:
+        """Count blobs against the budget like one blob, until the last of them is freed. Blocking."""
+        chunk_lists = {blob: blob.chunks for blob in blobs if not isinstance(blob.chunks, BudgetedChunks | ChunkRange)}
+        holder, stop = BudgetedChunks(itertools.chain.from_iterable(chunk_lists.values()), is_long_lived=False), 0
+        if holder.heap_bytes > MAX_HEAP_BYTES:
+            for blob, chunks in chunk_lists.items():
+                blob.chunks = ChunkRange(holder, range(stop, stop := stop + len(chunks)))
+            del chunk_lists, chunks  # They would keep the spilled chunks on the heap.
+            with self._lock:
+                self._holders[next(self._indices)] = holder
+            self.spill_excess()
 
     def reserve_bytes(self, owner: object, byte_count: int) -> None:
         """Count other memory against the budget until owner is freed. Blocking."""

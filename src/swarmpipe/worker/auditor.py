@@ -97,10 +97,11 @@ class WorkerReplayer:
         A replay that does not fit even then is left to another auditor, and large ones run one at a time.
         """
         context, budget, step = self._context, self._context.evidence.heap_budget, self._trainer.base_step
-        if byte_count > budget.max_bytes:
+        if byte_count > budget.max_bytes - budget.unspillable_bytes:
             limit_bytes = measure_replay_limit(
                 context.layout, context.config.model.arithmetic, context.max_memory_bytes
             )
+            limit_bytes = max(0, limit_bytes - budget.unspillable_bytes)
             if byte_count > limit_bytes:
                 raise UnavailableError(f"a replay needs {byte_count} bytes, and this worker has {limit_bytes} to spare")
         await context.changes.wait_until(

@@ -23,10 +23,11 @@ MEMORY_SHARE = 0.695  # of the machine, for this process; just under 12 GB of 16
 MAX_MEMORY_SHARE = 0.85  # if the volunteer's limit allows it; journal/disk-wear.md
 UPDATE_LIFETIME_STEPS, OFFSET_LIFETIME_STEPS = 1.5, 2.0  # at the peak; journal/disk-wear.md
 LIMIT_SHARE = 0.95  # of that limit, since a worker that exceeds it exits
+MAX_INPUT_RATIO = 4  # an aggregator's inputs, in contributions, if only a quarter of the replicas aggregate
 
 
 def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
-    """Return the peak of a replica whose heap budget is zero."""
+    """Return the memory of a replica outside its heap budget."""
     config = layout.config
     sum_bytes = 2 if precision == "int8" else 4
     weight_bytes = (sum_bytes + WEIGHT_BYTES[precision]) * layout.parameter_count
@@ -35,6 +36,13 @@ def estimate_memory_bytes(layout: StageLayout, precision: Precision) -> float:
     trace_bytes += get_logits_size(layout)
     round_bytes = get_published_size(layout) + get_contribution_size(layout)
     return PROCESS_BYTES + weight_bytes + trace_bytes + round_bytes + BASE_HOP_COUNT * get_hop_bytes(layout)
+
+
+def estimate_unspillable_bytes(layout: StageLayout) -> int:
+    """Return what a replica holds even if its heap budget is zero: a new update, its offset and a round's inputs."""
+    optimizer = layout.config.optimizer
+    update_bytes = get_quantized_size(layout, optimizer.update_bits) + get_quantized_size(layout, optimizer.offset_bits)
+    return update_bytes + MAX_INPUT_RATIO * get_contribution_size(layout)
 
 
 def get_hop_bytes(layout: StageLayout) -> int:

@@ -43,7 +43,7 @@ from swarmpipe.worker.card_keeper import CardKeeper
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
 from swarmpipe.worker.identity import open_identity, wait_for_restore
-from swarmpipe.worker.memory import get_heap_budget_bytes
+from swarmpipe.worker.memory import estimate_unspillable_bytes, get_heap_budget_bytes
 from swarmpipe.worker.receipt_file import ReceiptFile
 from swarmpipe.worker.replica import Replica
 from swarmpipe.worker.session import Session
@@ -300,6 +300,7 @@ class Worker:
         )
         budget_bytes = get_heap_budget_bytes(context.layout, context.config.model.arithmetic, settings.max_memory_bytes)
         self._evidence.heap_budget.max_bytes = budget_bytes
+        self._evidence.heap_budget.unspillable_bytes = estimate_unspillable_bytes(context.layout)
         previous, self.replica = self.replica, self.replica_class(context, self._sequences)
         if previous:
             self.replica.auditor.inherit_state(previous.auditor)

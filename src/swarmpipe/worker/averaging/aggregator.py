@@ -6,6 +6,7 @@ import random
 from collections.abc import Callable, Sequence
 
 from swarmpipe.model.layout import Tile
+from swarmpipe.optimization.contribution_format import get_tile_contribution_size
 from swarmpipe.optimization.proof_format import decode_sum, encode_sum
 from swarmpipe.optimization.state import decode_state, get_state_size
 from swarmpipe.protocol.audit_messages import ProxyFetch
@@ -20,6 +21,8 @@ from swarmpipe.protocol.work import AggregateInput, AggregateStatement
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
+from swarmpipe.storage.spill import BATCH_BYTES
 from swarmpipe.transport.hedging import call_first_available
 from swarmpipe.worker.averaging.machine import AggregateTile
 from swarmpipe.worker.averaging.prover import AggregatedTile, Prover
@@ -58,6 +61,7 @@ class Aggregator:
         self._statements: list[tuple[Signed, bytes]] = []  # with the id of each one's evidence, unless it has a sum
         self._unproven: list[AggregatedTile] = []
         self._next_states: dict[int, Blob] = {}  # by tile index
+        self._unbudgeted_blobs: list[Blob] = []  # of the tiles since the latest batch
         self._fetches: dict[int, asyncio.Task[None]] = {}  # of the parent states, by tile index
         self._slots = asyncio.Semaphore(CONCURRENT_TILE_COUNT)
         self._publications: list[Publish] = []
@@ -65,9 +69,8 @@ class Aggregator:
 
     async def run(self, on_published: Callable[[Publish], None]) -> None:
         context, plan = self._context, self._plan
-        # With few replicas of a large stage, the parent and next states take gigabytes.
-        state_bytes = 2 * sum(map(get_state_size, self._tiles))
-        await asyncio.to_thread(context.evidence.heap_budget.reserve_bytes, asyncio.current_task(), state_bytes)
+        input_bytes = sum(get_tile_contribution_size(context.config, tile) for tile in self._tiles)
+        await asyncio.to_thread(context.evidence.heap_budget.reserve_bytes, self, len(plan.contributors) * input_bytes)
 
         async def aggregate_next() -> None:
             closed = await self.closed_tiles.get()
@@ -75,6 +78,7 @@ class Aggregator:
                 await asyncio.wait([fetch])
             async with self._slots:
                 publication = Publish(plan.round_id, closed.tile_index, await self._aggregate_tile(closed))
+                await self._add_batch(BATCH_BYTES)
             self._publications.append(publication)
             self._publication_changes.notify()
             on_published(publication)
@@ -85,6 +89,7 @@ class Aggregator:
         publishing = asyncio.create_task(self._publish_to_replicas())
         try:
             await asyncio.gather(*tasks)
+            await self._add_batch(MAX_HEAP_BYTES)
             await context.evidence.sync_bundles()  # No crash excuses the evidence of a reported tile.
             statements = [signed for signed, key in self._statements if not key or context.evidence.is_synced(key)]
             context.session.send(TilesAggregated(plan.round_id, statements))
@@ -101,6 +106,13 @@ class Aggregator:
         finally:
             for task in (*tasks, publishing, *self._fetches.values()):
                 task.cancel()
+            self._unbudgeted_blobs = []
+
+    async def _add_batch(self, min_bytes: int) -> None:
+        """With few replicas of a large stage, the states and the evidence take gigabytes, so they must be spillable."""
+        if sum(blob.byte_count for blob in self._unbudgeted_blobs) > min_bytes:
+            blobs, self._unbudgeted_blobs = self._unbudgeted_blobs, []
+            await asyncio.to_thread(self._context.evidence.heap_budget.add_batch, blobs)
 
     def cancel_fetches(self) -> None:
         """Leave out the tiles whose parent states have not arrived."""
@@ -147,11 +159,11 @@ class Aggregator:
         item, payload = await context.compute.run_beside(
             "averaging", self._sign_aggregate, context.layout.tiles[index], closed.inputs, parent_state
         )
-        evidence_id = b""
-        if item.sum_payload:
+        evidence_id, blobs = b"", [item.inputs_blob, item.state, *item.other_blobs]
+        self._unbudgeted_blobs += blobs
+        if item.sum_blob:
             self._unproven.append(item)
         else:
-            blobs = [item.inputs_blob, item.state, *item.other_blobs]
             evidence_id = context.evidence.retain_aggregate(self._plan.step, blobs, self._plan.round_id)
         self._tile_states.add(item.state)
         self._statements.append((item.statement, evidence_id))
@@ -181,7 +193,7 @@ class Aggregator:
             sum_blob.root if sum_blob else b"",
         )
         signed, blobs = context.signer.sign(statement), [blob for blob in (parent_state, sum_blob) if blob]
-        return AggregatedTile(tile, signed, inputs, inputs_blob, state, sum_payload, blobs), payload
+        return AggregatedTile(tile, signed, inputs, inputs_blob, state, sum_blob, blobs), payload
 
     async def _publish_to_replicas(self) -> None:
         node_id, groups = self._context.node_id, list_publication_groups(self._plan.replicas)

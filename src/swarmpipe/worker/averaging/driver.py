@@ -67,6 +67,7 @@ class RoundDriver:
 
     def release_inputs(self) -> None:
         self.machine.inputs.clear()
+        self._context.evidence.heap_budget.release_bytes(self.aggregator)
         self._sender.stop_retries(contact.node_id for contact in self.plan.replicas)
         if self.contributor:
             self.contributor.release_messages()

@@ -28,8 +28,12 @@ class AggregatedTile:
     inputs: list[AggregateInput]
     inputs_blob: Blob  # With a sum, it has only the digests.
     state: Blob
-    sum_payload: bytes
+    sum_blob: Blob | None
     other_blobs: list[Blob]  # of the evidence
+
+    @property
+    def sum_payload(self) -> bytes:
+        return bytes(self.sum_blob.chunks[0]) if self.sum_blob else b""
 
 
 # Returns the sketch of each input, or None to open it, and the sketches that are false.

@@ -2,10 +2,11 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.model.layout import create_layout, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_state_size
-from swarmpipe.planning.requirements import estimate_requirements, get_activation_size
+from swarmpipe.planning.requirements import estimate_requirements, get_activation_size, list_distinct_layouts
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS
+from swarmpipe.runtime.machine import Memory
 from swarmpipe.worker.averaging.tile_states import RETAINED_PLAN_COUNT
-from swarmpipe.worker.memory import estimate_memory_bytes
+from swarmpipe.worker.memory import estimate_memory_bytes, estimate_unspillable_bytes, get_heap_budget_bytes
 
 
 def test_disk_estimate_covers_the_inputs_of_all_unsaved_hops():
@@ -34,3 +35,11 @@ def test_disk_estimate_grows_by_the_retained_optimizer_states(monkeypatch):
     disk_bytes = estimate_requirements(config, "int8").disk_bytes
     monkeypatch.setattr("swarmpipe.planning.requirements.get_state_size", lambda tile: 0, raising=False)
     assert disk_bytes - estimate_requirements(config, "int8").disk_bytes >= (RETAINED_PLAN_COUNT + 2) * state_bytes
+
+
+def test_heap_budget_under_the_planned_cap_holds_the_unspillable_bytes(monkeypatch):
+    monkeypatch.setattr("swarmpipe.worker.memory.read_memory", lambda: Memory(16_000_000_000, 16_000_000_000))
+    config = create_config({"model": "20b", "stage_count": 24})
+    cap_bytes = estimate_requirements(config, "int8").memory_bytes
+    for layout in list_distinct_layouts(config):
+        assert get_heap_budget_bytes(layout, "int8", cap_bytes) + 1 >= estimate_unspillable_bytes(layout)

@@ -19,7 +19,13 @@ from swarmpipe.protocol.work import MAX_UPDATE_HOPS, get_checked_steps
 from swarmpipe.runtime.events import MAX_FILE_BYTES
 from swarmpipe.verification.memory import estimate_check_bytes
 from swarmpipe.worker.averaging.tile_states import RETAINED_PLAN_COUNT
-from swarmpipe.worker.memory import MAX_INPUT_RATIO, MAX_MEMORY_SHARE, estimate_memory_bytes, estimate_unspillable_bytes
+from swarmpipe.worker.memory import (
+    LIMIT_SHARE,
+    MAX_INPUT_RATIO,
+    MAX_MEMORY_SHARE,
+    estimate_memory_bytes,
+    estimate_unspillable_bytes,
+)
 
 RECOMPUTED_PASS_COUNT = 4
 EXPERT_BLOCK_COST = 1.35  # an operation's time in 20b-moe over that in 20b; journal/expert-kernels.md
@@ -124,7 +130,7 @@ def _estimate_stage(layout: StageLayout, precision: Precision) -> Requirements:
     evidence_bytes = update_count * update_bytes + _estimate_pass_bytes(config)
     memory_bytes = estimate_memory_bytes(layout, precision) + estimate_unspillable_bytes(layout)
     return Requirements(
-        memory_bytes=memory_bytes,
+        memory_bytes=memory_bytes / LIMIT_SHARE,  # the least cap whose heap budget holds the unspillable bytes
         auditing_memory_bytes=(memory_bytes + estimate_check_bytes(layout)) / MAX_MEMORY_SHARE,
         disk_bytes=checkpoint_bytes
         + snapshot_bytes

@@ -32,7 +32,9 @@ A worker whose budget is full writes its batches to disk once more. The time was
 
 **Tests.** `tests/worker/test_aggregator_memory.py` has one replica aggregate a whole stage, with the threshold of spilling scaled to it. `tests/planning/test_requirements.py` checks the estimates at the width of `20b`.
 
-**What remains.** The estimate allows an aggregator inputs of four contributions. It gets more if fewer than a quarter of the contributors aggregate, or if it must open most inputs of a sketched round.
+**What remains.** The bug is narrowed, and still open. With 285M parameters and the final estimate of 2.4 GB, one of six workers exited at step 2 with 2.5 GB under a cap of 2.46 (one run).
+With 202M and a cap 10% above the figure, none exited up to step 3. The worker fills its budget to 95% of the cap, so something outside the budget exceeds the other 5%; concurrent replays of tiles, pending batches and the new offset are candidates.
+The estimate allows an aggregator inputs of four contributions. It gets more if fewer than a quarter of the contributors aggregate, or if it must open most inputs of a sketched round.
 States that it fetches from other replicas are outside the budget until they are written. No run had whole stages of `20b`, or enough steps to approach the disk estimate.
 
 ## K79 and K80

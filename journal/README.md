@@ -8,6 +8,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 ## Measuring
 
 - [baseline](baseline.md): the first end-to-end version, tagged `baseline-v1`, and a summary of the figures of 0.2.0
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 0.6.0 cost in speed and formats
 - [hivemind-baseline](hivemind-baseline.md): tuning hivemind, so that a ratio against it means something
 - [time-to-loss](time-to-loss.md): how the headline is measured, and the results of 0.2.0
 - [release-0.6.0](release-0.6.0.md): the release against 0.5.0, the first version and hivemind, with every run

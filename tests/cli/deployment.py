@@ -76,9 +76,9 @@ def reserve_ports(stack):
 
 
 class Deployment(contextlib.ExitStack):
-    """Two stages of the tiny preset."""
+    """Two stages of a preset."""
 
-    def __init__(self, directory, dataset, coordinator_count=1, settings="", referee_count=1, store=""):
+    def __init__(self, directory, dataset, coordinator_count=1, settings="", referee_count=1, store="", model="tiny"):
         super().__init__()
         self.directory, self.lab, self.path = directory, directory / "lab", directory / "run.toml"
         self.port = reserve_ports(self)
@@ -87,7 +87,7 @@ class Deployment(contextlib.ExitStack):
         addresses = [f"--coordinator=127.0.0.1:{self.port + 4 * index}" for index in range(coordinator_count)]
         addresses += [f"--referee=127.0.0.1:{self.port + 12}", f"--relay=127.0.0.1:{self.port + 13}"]
         addresses += [f"--referee=127.0.0.1:{self.port + 13 + index}" for index in range(1, referee_count)]
-        run_command("init", self.path, "--dataset", dataset, "--model=tiny", "--stage-count=2", *addresses)
+        run_command("init", self.path, "--dataset", dataset, f"--model={model}", "--stage-count=2", *addresses)
         text = self.path.read_text().replace("[lab]\n", f'[lab]\nstore = "{store}"\n' if store else "[lab]\n")
         self.path.write_text(text + settings)
         run_command("init", self.path, "--output-directory", self.lab)

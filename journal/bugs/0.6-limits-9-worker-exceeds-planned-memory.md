@@ -27,12 +27,15 @@ The disk estimate includes four generations of the whole stage's states, and one
 **A first attempt was too tight.** It required the fixed and the unspillable bytes, without the 5% of a cap that the budget leaves free. With 202M parameters, workers peaked at 1.74 GB under
 a planned 1.8. With 285M, on overloaded cores, one reached 2.40 GB, or 2.35 after it had released free memory, against a planned 2.3 (measured, one run each). That excess was not profiled.
 
+**The first fix missed the parent states,** as an independent review found. A small file is read as views of heap bytes, and the budget took every view for a mapped file,
+so it neither counted nor spilled a parent state that came from disk. The test used the same wrong rule. `add_batch` now copies such views, which `test_batch_spills_the_blobs_that_were_read_from_small_files` checks.
+
 **Cost (projected).** For `20b`, `plan` rises from 6.9 to 8.7 GB of memory, from 12.7 to 14.3 GB to audit, and from 28 to 40 GB of disk. A machine of 8 GB is now refused, and one of 16 GB keeps its heap budget and its audits.
 A worker whose budget is full writes its batches to disk once more. The time was not measured.
 
 **Tests.** `tests/worker/test_aggregator_memory.py` has one replica aggregate a whole stage, with the threshold of spilling scaled to it. `tests/planning/test_requirements.py` checks the estimates at the width of `20b`.
 
-**What remains.** The bug is narrowed, and still open. With 285M parameters and the final estimate of 2.4 GB, one of six workers exited at step 2 with 2.5 GB under a cap of 2.46 (one run).
+**What remains.** The bug is narrowed, and still open. With 285M parameters and the final estimate of 2.4 GB, before the parent states were counted, one of six workers exited at step 2 with 2.5 GB under a cap of 2.46 (one run).
 With 202M and a cap 10% above the figure, none exited up to step 3. The worker fills its budget to 95% of the cap, so something outside the budget exceeds the other 5%; concurrent replays of tiles, pending batches and the new offset are candidates.
 The estimate allows an aggregator inputs of four contributions. It gets more if fewer than a quarter of the contributors aggregate, or if it must open most inputs of a sketched round.
 States that it fetches from other replicas are outside the budget until they are written. No run had whole stages of `20b`, or enough steps to approach the disk estimate.

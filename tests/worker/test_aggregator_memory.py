@@ -8,9 +8,15 @@ from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.session_messages import RoundPlan, RoundSchedule, TileDuty
+from swarmpipe.storage.blob_directory import BlobDirectory
+from swarmpipe.storage.spill import HeapBudget
 from tests.worker.test_averaging import LAYOUT, NEVER_S, NODE_IDS, TIMEOUT_S, open_stage
 
 MAX_HEAP_BYTES = sum(map(get_state_size, LAYOUT.tiles)) // 4  # The real one would hold the whole stage of `tiny`.
+
+
+def count_heap_bytes(blob):
+    return sum(len(chunk) for chunk in blob.chunks if type(memoryview(chunk).obj) is bytes)
 
 
 async def run_round(stage, step, parent_roots, is_sketched):
@@ -47,7 +53,7 @@ def test_states_and_evidence_leave_the_heap_only_beyond_the_budget(tmp_path, mon
             roots += [item.sum_root or item.inputs_root for item in statements]
             blobs = list(map(evidence.get, roots))
             assert [Blob(blob.chunks[:]).root for blob in blobs] == roots
-            heap_bytes = sum(len(chunk) for blob in blobs for chunk in blob.chunks if type(chunk) is bytes)
+            heap_bytes = sum(map(count_heap_bytes, blobs))
             if max_bytes:
                 assert heap_bytes == sum(blob.byte_count for blob in blobs)
             else:
@@ -58,3 +64,16 @@ def test_states_and_evidence_leave_the_heap_only_beyond_the_budget(tmp_path, mon
             assert released_bytes >= len(NODE_IDS) * get_contribution_size(LAYOUT)
 
     asyncio.run(run())
+
+
+def test_batch_spills_the_blobs_that_were_read_from_small_files(tmp_path):
+    directory, budget = BlobDirectory(tmp_path / "states"), HeapBudget(1 << 30, tmp_path)
+    states = [Blob([bytes([index]) * (1 << 20)]) for index in range(10)]
+    for state in states:
+        directory.put(state, durable=False)
+    blobs = [directory.get_verified(state.root) for state in states]
+    budget.add_batch(blobs)
+    assert budget.count_free_bytes() == (1 << 30) - (10 << 20)
+    budget.spill_excess(1 << 30)
+    assert sum(map(count_heap_bytes, blobs)) == 0
+    assert [Blob(blob.chunks[:]).root for blob in blobs] == [state.root for state in states]

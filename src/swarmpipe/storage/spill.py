@@ -86,7 +86,8 @@ class HeapBudget:
     def add_batch(self, blobs: Iterable[Blob]) -> None:
         """Count blobs against the budget like one blob, until the last of them is freed. Blocking."""
         chunk_lists = {blob: blob.chunks for blob in blobs if not isinstance(blob.chunks, BudgetedChunks | ChunkRange)}
-        holder, stop = BudgetedChunks(itertools.chain.from_iterable(chunk_lists.values()), is_long_lived=False), 0
+        heap_chunks = map(_copy_heap_view, itertools.chain.from_iterable(chunk_lists.values()))
+        holder, stop = BudgetedChunks(heap_chunks, is_long_lived=False), 0
         if holder.heap_bytes > MAX_HEAP_BYTES:
             for blob, chunks in chunk_lists.items():
                 blob.chunks = ChunkRange(holder, range(stop, stop := stop + len(chunks)))
@@ -152,6 +153,11 @@ def collect_blob(chunks: Iterable[Chunk], spill_directory: Path, budget: HeapBud
         if (byte_count := byte_count + len(chunk)) > MAX_HEAP_BYTES:
             return Blob(_write_chunks(itertools.chain(buffered_chunks, remaining_chunks), spill_directory))
     return Blob(buffered_chunks)
+
+
+def _copy_heap_view(chunk: Chunk) -> Chunk:
+    """A small file is read as views of bytes, which BudgetedChunks would neither count nor spill."""
+    return bytes(chunk) if isinstance(chunk, memoryview) and isinstance(chunk.obj, bytes) else chunk
 
 
 def _write_chunks(chunks: Iterable[Chunk], spill_directory: Path) -> MappedChunks:

@@ -22,7 +22,7 @@ pytestmark = pytest.mark.swarm
 # The supervisor host has the role of a coordinator, so for it, and for a referee, REFUSED_NAMES lists the refusals.
 RELAY_NAMES = "CircuitFailed KeepAttached ProbeReachability RequestIntroduction"
 ADMIN_NAMES = """
-    CheckDataset FindAccounts GetLabSettings GetProgress GetRoster GetSettings GetStatus PrepareIndexRows
+    CheckDataset CheckOriginal FindAccounts GetLabSettings GetProgress GetRoster GetSettings GetStatus PrepareIndexRows
     PrepareSnapshot ReadPrepared SealLabSettings
 """
 WORKER_NAMES = """

@@ -1,4 +1,4 @@
-"""The open bug of a worker's memory estimate. Its test needs 16 GB of memory and up to 30 GB of disk."""
+"""The open bug of a worker's memory estimate. Its test needs 16 GB of memory and over 30 GB of disk."""
 
 import re
 import time

@@ -60,6 +60,11 @@ enable_natpmp=no
 secure_mode=yes
 uuid=00000000-0000-0000-0000-000000000001
 """
+OLD_ADDRESS_RULES = """
+table ip old_addresses {{
+    chain prerouting {{ type filter hook prerouting priority -300; ip daddr {} drop; }}
+}}
+"""
 PARTITION_RULES = """
 table ip partition {
     chain prerouting { type filter hook prerouting priority -300; iifname "wan" drop; }
@@ -155,7 +160,12 @@ class Topology:
         return home
 
     def change_address(self, home: Home) -> None:
-        """Give home a new public address, which silently breaks its connections."""
+        """Give home a new public address, which silently breaks its connections.
+
+        The kernel deletes the NAT entries of the old address asynchronously and forwards their packets until then.
+        """
+        rules = OLD_ADDRESS_RULES.format(home.public_address)
+        run_in_namespace(home.edge_namespace, "nft", "-f", "-", stdin=rules)
         home.public_address = self._allocate_address()
         lines = ["address flush dev wan", f"address add {home.public_address}/15 dev wan"]
         configure_interfaces(home.edge_namespace, *lines)

@@ -46,10 +46,19 @@ def test_subflows_pass_the_routers_as_their_connection_did(swarm, kinds):
     assert client.loop.run(connection.call(message, Echo, 30)) == message
 
 
-def test_contact_stays_valid_after_the_public_address_changes(swarm, fast_sweeps, monkeypatch):
+def set_translation(home, statement):
+    rules = f'flush chain ip router postrouting; add rule ip router postrouting oifname "wan" {statement}'
+    run_in_namespace(home.edge_namespace, "nft", rules)
+
+
+@pytest.mark.parametrize("keeps_nat_entry", [False, True])
+def test_contact_stays_valid_after_the_public_address_changes(swarm, fast_sweeps, monkeypatch, keeps_nat_entry):
     monkeypatch.setattr(attachment, "KEEPALIVE_INTERVAL_S", 0.2)
     client, server = swarm.start_nodes(["preserving", "preserving"])
+    if keeps_nat_entry:  # the kernel deletes the entries of a removed address only for masquerade, not for snat
+        set_translation(server.home, f"snat to {server.home.public_address}")
     client.loop.run(client.connect(server.contact))
+    set_translation(server.home, "masquerade")
     swarm.topology.change_address(server.home)
     client.loop.run(call_until_success(client, server.contact))
     assert client.get_connection(server.contact.node_id).remote_host == server.home.public_address

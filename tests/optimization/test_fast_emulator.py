@@ -14,8 +14,11 @@ from swarmpipe.config.presets import PRESETS
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 
 CPU_INFO_PATH = Path("/proc/cpuinfo")
-HAS_AMX = CPU_INFO_PATH.exists() and "amx_bf16" in CPU_INFO_PATH.read_text()
+HAS_BFLOAT16 = CPU_INFO_PATH.exists() and "avx512_bf16" in CPU_INFO_PATH.read_text()
 STEP_COUNT, STEP_TOKENS, REPLICA_COUNT = 60, 4096, 2
+requires_emulator = pytest.mark.skipif(
+    not (HAS_BFLOAT16 and shutil.which("g++")), reason="the emulator needs AVX-512 BF16 and g++"
+)
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +34,7 @@ def measure_loss(module_name, *arguments):
     return json.loads(output)["loss"]
 
 
-@pytest.mark.skipif(not (HAS_AMX and shutil.which("g++")), reason="the emulator needs AMX and g++")
+@requires_emulator
 def test_copy_reaches_the_loss_of_the_production_code(data_directory, tmp_path):
     """The two draw different weights and batches. Seeds have a deviation of 0.025 in each."""
     experts = {"expert_count": 6, "active_expert_count": 2}
@@ -49,6 +52,18 @@ def test_copy_reaches_the_loss_of_the_production_code(data_directory, tmp_path):
     changes = swarm | shape | {"total_steps": STEP_COUNT, "step_tokens": STEP_TOKENS, "flag_rate": 0, "crash_rate": 0}
     expected = measure_loss("run", tmp_path / "plan.jsonl", data_directory)
     assert measure_loss("fast.runner", data_directory, json.dumps(changes)) == pytest.approx(expected, abs=0.1)
+
+
+@requires_emulator
+@pytest.mark.parametrize("round_trip_steps", [0, 2])
+def test_recomputation_changes_the_loss_only_if_weights_change_during_a_pass(data_directory, round_trip_steps):
+    changes = {"corpus": "stdlib", "stage_count": 2, "total_steps": 10, "step_tokens": 1024, "replica_count": 2}
+    changes |= {"expert_count": 6, "active_expert_count": 2, "round_trip_steps": round_trip_steps}
+    default_loss, recomputed_loss = (
+        measure_loss("fast.runner", data_directory, json.dumps(changes | values))
+        for values in ({}, {"recomputing_replica_count": 2})
+    )
+    assert (default_loss == recomputed_loss) == (round_trip_steps == 0)
 
 
 def test_run_that_would_repeat_tokens_is_refused(data_directory):

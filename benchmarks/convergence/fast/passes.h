@@ -1,5 +1,7 @@
 // The passes of a stage over one sequence. Arrays are [feature][token], so that every loop runs along the tokens.
 #pragma once
+#include <array>
+
 #include "settings.h"
 
 constexpr int T = 128, HEAD_WIDTH = 32;  // T is the sequence length
@@ -94,11 +96,12 @@ struct Linear {
 
 struct Trace {
     Floats inputs, normed, projections, heads, probabilities, attended, residual, normed_residual, gates, hidden, inverses, routes, shares;
+    std::vector<std::array<Floats, 2>> expert_gates;  // the gate and up projections of each expert's tokens
 
     explicit Trace(const Settings &s)
         : inputs(s.width * T), normed(inputs), projections(3 * s.width * T), heads(2 * s.width * T), probabilities(s.width / HEAD_WIDTH * T * T),
           attended(inputs), residual(inputs), normed_residual(inputs), gates(2 * s.feed_forward_width * T), hidden(s.feed_forward_width * T),
-          inverses((2 + 2 * s.width / HEAD_WIDTH) * T), routes(s.get_router_rows() * T), shares(routes) {}
+          inverses((2 + 2 * s.width / HEAD_WIDTH) * T), routes(s.get_router_rows() * T), shares(routes), expert_gates(s.expert_count) {}
 };
 
 // The tokens of one expert, as the columns of arrays that are padded with zeros to a multiple of 32.
@@ -120,19 +123,22 @@ struct Selection {
     }
 };
 
-// It runs only on its tokens, and keeps no trace.
+// It runs only on its tokens.
 struct Expert {
     Linear gate, up, down;
 
-    // Adds to `result` the outputs, or with `gradient` the gradient of the inputs.
-    void run_pass(const float *all_inputs, const float *all_shares, float *result, const float *gradient = nullptr, float *accumulator = nullptr, float *share_gradient = nullptr) const {
+    // Sets `trace` and adds the outputs to `result`, which may be null. With `gradient`, it consumes `trace` and adds the gradient of the inputs.
+    void run_pass(const float *all_inputs, const float *all_shares, std::array<Floats, 2> &trace, float *result, const float *gradient = nullptr, float *accumulator = nullptr, float *share_gradient = nullptr) const {
         const Selection selection(all_shares);
         const int count = selection.count, width = gate.column_count, size = gate.row_count * count;
         if (!count) return;
-        thread_local Floats inputs, shares, gates, ups, hidden, outputs, sums;
-        for (Floats *values : {&gates, &ups, &hidden, &outputs}) values->resize(std::max(width, gate.row_count) * T + 16);
+        thread_local Floats inputs, shares, hidden, outputs, sums;
+        Floats &gates = trace[0], &ups = trace[1];
+        gates.resize(size + 16), ups.resize(size + 16);
+        for (Floats *values : {&hidden, &outputs}) values->resize(std::max(width, gate.row_count) * T + 16);
         selection.gather_columns(all_inputs, width, inputs), selection.gather_columns(all_shares, 1, shares);
-        gate.run_forward(&inputs[0], &gates[0], false, count), multiply_operands(up.weights, Linear::right, &ups[0]);
+        if (!gradient) gate.run_forward(&inputs[0], &gates[0], false, count), multiply_operands(up.weights, Linear::right, &ups[0]);
+        if (!result) return;
         auto get_vector = [](Floats &values, int index) -> __m512 & { return *(__m512 *)&values[index]; };
         auto compute_sigmoid = [](__m512 value) { return _mm512_rcp14_ps(1.0f + compute_exponential(-value)); };
         for (int i = 0; i < size; i += 16) get_vector(hidden, i) = get_vector(gates, i) * compute_sigmoid(get_vector(gates, i)) * get_vector(ups, i) * get_vector(shares, i % count);
@@ -182,7 +188,8 @@ struct Block {
         normalize_features(&trace.inputs[0], &gains[0], width, &trace.normed[0], &trace.inverses[0]);
         projection.run_forward(&trace.normed[0], &trace.projections[0]);
         FOR(head, 2 * head_count) {
-            normalize_features(&trace.projections[head * size], &gains[2 * width + head / head_count * HEAD_WIDTH], HEAD_WIDTH, &trace.heads[head * size], &trace.inverses[(2 + head) * T]);
+            if (s.query_key_norm) normalize_features(&trace.projections[head * size], &gains[2 * width + head / head_count * HEAD_WIDTH], HEAD_WIDTH, &trace.heads[head * size], &trace.inverses[(2 + head) * T]);
+            else memcpy(&trace.heads[head * size], &trace.projections[head * size], 4 * size);
             rotate_head(&trace.heads[head * size], 1);
         }
         FOR(head, head_count) {
@@ -196,7 +203,7 @@ struct Block {
         normalize_features(&trace.residual[0], &gains[width], width, &trace.normed_residual[0], &trace.inverses[T]);
         if (s.expert_count) route_tokens(trace);
         if (outputs) memcpy(outputs, &trace.residual[0], 4 * width * T);
-        if (outputs) FOR(i, experts.size()) experts[i].run_pass(&trace.normed_residual[0], &trace.shares[i * T], outputs);
+        FOR(i, experts.size()) experts[i].run_pass(&trace.normed_residual[0], &trace.shares[i * T], trace.expert_gates[i], outputs);
         if (!experts.empty()) return;
         gate_up.run_forward(&trace.normed_residual[0], &trace.gates[0]);
         const __m512 *gates = (__m512 *)&trace.gates[0], *ups = gates + s.feed_forward_width * T / 16;
@@ -253,7 +260,7 @@ struct Block {
         else std::fill_n(normed, width * T, 0);
         std::fill(scratch.routes.begin(), scratch.routes.end(), 0);
         __m512 *gates = (__m512 *)&trace.gates[0], *ups = gates + s.feed_forward_width * T / 16;
-        FOR(i, experts.size()) experts[i].run_pass(&trace.normed_residual[0], &trace.shares[i * T], normed, gradient, accumulator, routes + i * T);
+        FOR(i, experts.size()) experts[i].run_pass(&trace.normed_residual[0], &trace.shares[i * T], trace.expert_gates[i], normed, gradient, accumulator, routes + i * T);
         if (experts.empty()) FOR(row, s.feed_forward_width) {
             const int offset = s.expert_count ? row / s.get_expert_width() * T : 0;
             FOR(part, T / 16) {
@@ -285,7 +292,7 @@ struct Block {
         FOR(head, 2 * head_count) {
             const int offset = 2 * width + head / head_count * HEAD_WIDTH;
             rotate_head(heads + head * size, -1);
-            differentiate_norm<false>(&trace.projections[head * size], &gains[offset], HEAD_WIDTH, &trace.inverses[(2 + head) * T], heads + head * size, gain_gradient + offset, heads + head * size);
+            if (s.query_key_norm) differentiate_norm<false>(&trace.projections[head * size], &gains[offset], HEAD_WIDTH, &trace.inverses[(2 + head) * T], heads + head * size, gain_gradient + offset, heads + head * size);
         }
         projection.run_backward(&trace.normed[0], heads, accumulator, normed);
         differentiate_norm<true>(&trace.inputs[0], &gains[0], width, &trace.inverses[0], normed, gain_gradient, gradient);

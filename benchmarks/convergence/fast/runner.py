@@ -42,6 +42,7 @@ STUDY_DEFAULTS: dict[str, Any] = {
     "save_steps": multiplier.SAVE_STEPS,
     "flag_rate": multiplier.STAGE_FLAGS_PER_STEP,  # of one stage in one step
     "crash_rate": multiplier.REPLICA_CRASHES_PER_STEP,
+    "recomputing_replica_count": 0,  # of each stage; these replicas keep no traces
     # These are constants of swarmpipe.optimization.
     "normalizes_hops": True,
     "preconditions_all_outputs": False,
@@ -93,7 +94,7 @@ SYNCHRONOUS_VALUES = {f"{name}_bits": EXACT_BITS for name in BIT_KEYS} | {
     "preconditions_all_outputs": True,
 }
 SHAPE_KEYS = ("seed", "stage_count", "blocks_per_stage", "width", "feed_forward_width", "tile_rows", "total_steps")
-SHAPE_KEYS += ("expert_count", "active_expert_count")
+SHAPE_KEYS += ("expert_count", "active_expert_count", "query_key_norm", "norm_gains", "max_staleness")
 
 
 def load_library(directory: Path) -> ctypes.CDLL:

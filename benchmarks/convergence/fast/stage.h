@@ -1,10 +1,12 @@
-// One stage with its replicas, as in ../stage.py. A backward pass recomputes its forward pass with the current weights.
+// One stage with its replicas, as in ../stage.py. A backward pass differentiates its traces with the current weights.
 #pragma once
 #include <deque>
 #include <random>
 
 #include "optimizer.h"
 #include "passes.h"
+
+using Traces = std::vector<Trace>;  // of one sequence, by block
 
 struct Executor {
     const Settings &s;
@@ -13,8 +15,9 @@ struct Executor {
     std::vector<Block> blocks = std::vector(s.blocks_per_stage, Block{s});
     Head head{s};
 
-    static std::vector<Trace> &get_traces(const Settings &s) {
-        thread_local std::vector<Trace> traces(s.blocks_per_stage + 1, Trace(s));
+    // For passes that keep no traces. The last one is the scratch memory of every backward pass.
+    static Traces &get_traces(const Settings &s) {
+        thread_local Traces traces(s.blocks_per_stage + 1, Trace(s));
         return traces;
     }
 
@@ -25,8 +28,7 @@ struct Executor {
         if (is_last) head.load_weights(parameters, start);
     }
 
-    void run_forward(const float *inputs, const uint16_t *tokens, float *outputs, int patch_size = 1) const {
-        auto &traces = get_traces(s);
+    void run_forward(const float *inputs, const uint16_t *tokens, float *outputs, Traces &traces, int patch_size = 1) const {
         const float scale = 1 / sqrtf(patch_size);
         if (is_first) FOR(i, patch_size) FOR(t, T) FOR(row, s.width)
             traces[0].inputs[row * T + t] = (i ? traces[0].inputs[row * T + t] : 0) + scale * embedding[tokens[t * patch_size + i] * s.width + row];
@@ -34,11 +36,12 @@ struct Executor {
         FOR(i, blocks.size()) blocks[i].run_forward(traces[i], i + 1 < (int)blocks.size() ? &traces[i + 1].inputs[0] : outputs);
     }
 
-    float run_backward(const float *inputs, const uint16_t *tokens, float *gradient, float *accumulator, int patch_size) const {
-        auto &traces = get_traces(s);
-        run_forward(inputs, tokens, is_last ? gradient : nullptr, patch_size);
+    // Recomputes the forward pass if `kept_traces` is null.
+    float run_backward(const float *inputs, const uint16_t *tokens, float *gradient, float *accumulator, Traces *kept_traces, int patch_size) const {
+        Traces &traces = kept_traces ? *kept_traces : get_traces(s);
+        if (!kept_traces) run_forward(inputs, tokens, is_last ? gradient : nullptr, traces, patch_size);
         const float loss = is_last ? head.compute_loss(gradient, tokens + patch_size, accumulator, patch_size) : 0;
-        for (int i = blocks.size() - 1; i >= 0; i--) blocks[i].run_backward(traces[i], gradient, accumulator, traces.back());
+        for (int i = blocks.size() - 1; i >= 0; i--) blocks[i].run_backward(traces[i], gradient, accumulator, get_traces(s).back());
         if (is_first) FOR(i, patch_size) FOR(t, T) FOR(row, s.width) accumulator[tokens[t * patch_size + i] * s.width + row] += gradient[row * T + t];
         return loss;
     }
@@ -88,9 +91,9 @@ struct Stage {
             for (size_t i = first_expert_tile; i < tiles.size(); i++) tiles[i].is_expert = true;
             if (s.expert_count) add_matrix(BLOCK, s.expert_count, width, s.router_rate_ratio, s.initial_router_scale);
             saved.resize(saved.size() + (s.get_router_rows() - s.expert_count) * width);
-            for (int count : {width, width, HEAD_WIDTH, HEAD_WIDTH}) add_matrix(GAIN, 1, count, s.gain_rate_ratio, 0);
+            for (int count : {width, width, HEAD_WIDTH, HEAD_WIDTH}) add_matrix(GAIN, 1, count, s.norm_gains * s.gain_rate_ratio, 0);
         }
-        if (is_last) add_matrix(GAIN, 1, width, s.gain_rate_ratio, 0), add_matrix(HEAD, s.vocabulary_size, width, s.head_rate_ratio, s.initial_head_scale);
+        if (is_last) add_matrix(GAIN, 1, width, s.norm_gains * s.gain_rate_ratio, 0), add_matrix(HEAD, s.vocabulary_size, width, s.head_rate_ratio, s.initial_head_scale);
         scratch.resize(saved.size());
         FOR(i, s.replica_count) replicas.push_back({{s, !index, is_last}, scratch});
     }

@@ -34,6 +34,11 @@ struct Mailbox {
     }
 };
 
+struct OpenHop {
+    Floats inputs;
+    std::vector<Traces> traces;  // by sequence; empty if the backward pass recomputes them
+};
+
 struct Swarm {
     const Settings &s;
     const uint16_t *corpus;
@@ -42,30 +47,38 @@ struct Swarm {
     std::vector<Mailbox> mailboxes = std::vector<Mailbox>(s.stage_count);
     std::vector<float> losses;
 
-    void run_hop(const Event &event, Link &link, std::map<std::pair<int, int>, Floats> &open_hops) {
+    void run_hop(const Event &event, Link &link, std::map<std::pair<int, int>, OpenHop> &open_hops) {
+        thread_local std::vector<std::vector<Traces>> free_traces;
         Stage &stage = stages[event.stage_index];
         Replica &replica = stage.replicas[event.replica_index];
         const Executor &executor = stage.load_executor(replica);
         const int size = s.width * T, total_size = size * s.microbatch_size;
         const bool is_new = event.kind == FORWARD || executor.is_last;
         const int patch_size = (int64_t)event.index * T * s.microbatch_size < s.patch_fraction * s.total_steps * s.step_tokens ? s.patch_size : 1;
-        Floats &inputs = open_hops[{event.index, stage.index}];
+        auto &[inputs, traces] = open_hops[{event.index, stage.index}];
+        if (event.kind == FORWARD && event.replica_index >= s.recomputing_replica_count) {
+            if (free_traces.empty()) traces.assign(s.microbatch_size, Traces(s.blocks_per_stage, Trace(s)));
+            else traces = std::move(free_traces.back()), free_traces.pop_back();
+        }
         if (is_new && stage.index) inputs = mailboxes[stage.index].receive_message(FORWARD, event.index);
         Floats values = is_new ? Floats(total_size) : mailboxes[stage.index].receive_message(BACKWARD, event.index);
         if (!is_new && s.normalizes_hops) scale_values(&values[0], 1 / measure_rms(&values[0], total_size), total_size);
         FOR(i, s.microbatch_size) {
             const uint16_t *tokens = corpus + (int64_t)T * s.patch_size * sequence_indices[event.index * s.microbatch_size + i];
             if (event.kind == FORWARD) {
-                executor.run_forward(inputs.data() + i * size, tokens, &values[i * size], patch_size), link.transmit_activations(&values[i * size]);
+                executor.run_forward(inputs.data() + i * size, tokens, &values[i * size], traces.empty() ? Executor::get_traces(s) : traces[i], patch_size);
+                link.transmit_activations(&values[i * size]);
             } else {
-                const float loss = executor.run_backward(inputs.data() + i * size, tokens, &values[i * size], &replica.accumulator[0], patch_size);
+                const float loss = executor.run_backward(inputs.data() + i * size, tokens, &values[i * size], &replica.accumulator[0], traces.empty() ? nullptr : &traces[i], patch_size);
                 if (executor.is_last) losses.push_back(loss);
                 if (stage.index) link.transmit_gradient(&values[i * size], &inputs[i * size]);
             }
         }
         const int receiver = stage.index + (event.kind == FORWARD ? 1 : -1);
         if (receiver >= 0) mailboxes[receiver].send_message(event.kind, event.index, std::move(values));
-        if (event.kind == BACKWARD) replica.hop_count++, open_hops.erase({event.index, stage.index});
+        if (event.kind == FORWARD) return;
+        if (!traces.empty()) free_traces.push_back(std::move(traces));
+        replica.hop_count++, open_hops.erase({event.index, stage.index});
     }
 
     void run_thread(int rank) {
@@ -73,7 +86,7 @@ struct Swarm {
         std::mt19937 generator(s.seed);
         std::uniform_real_distribution<double> distribution(0.5, 1.5);
         std::priority_queue<Event> events;
-        std::map<std::pair<int, int>, Floats> open_hops;
+        std::map<std::pair<int, int>, OpenHop> open_hops;
         Link link(s, s.seed * 100 + rank);
         auto is_own = [&](int index) { return index * s.thread_count / s.stage_count == rank; };
         const int last = s.stage_count - 1, batch_count = s.step_tokens / (T * s.microbatch_size);
@@ -110,7 +123,7 @@ struct Swarm {
         Floats values(s.width * T);
         FOR(sequence, sequence_count) for (Stage &stage : stages) {
             const Executor &executor = stage.load_executor(stage.replicas[0]);
-            executor.run_forward(&values[0], heldout + sequence * (T + 1), &values[0]);
+            executor.run_forward(&values[0], heldout + sequence * (T + 1), &values[0], Executor::get_traces(s));
             FOR(i, s.expert_count * T) loads[stage.index * s.expert_count + i / T] += Executor::get_traces(s)[0].shares[i] > 0;
             if (executor.is_last) *loss += executor.head.compute_loss(&values[0], heldout + sequence * (T + 1) + 1, nullptr) / sequence_count;
         }

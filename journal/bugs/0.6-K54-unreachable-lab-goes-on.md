@@ -6,9 +6,9 @@
 
 **Cause.** Only the old lab looked for the other, and it cannot know new addresses.
 
-**Fix.** A restore that has not fenced the old lab gives the new one its addresses. The new coordinators show their authority there every 10 s until each has answered. A lab whose own authority has endorsed that one fences its store.
+**Fix.** A restore that has not fenced the old lab gives the new one its addresses. Once a worker of the old lab has moved (r-restore-2), the new coordinators show their authority there every 10 s until each has answered. A lab whose own authority has endorsed that one fences its store.
 
-**Cost.** Coordinators accept one more anonymous message. A rehearsal with the real authority ends the real lab if it ever reaches it.
+**Cost.** Coordinators accept one more anonymous message.
 
 **Test.** `test_new_lab_at_other_addresses_fences_the_old_lab_when_it_returns` in `tests/cli/test_restore_proof.py`.
 

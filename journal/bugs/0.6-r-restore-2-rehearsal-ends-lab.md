@@ -10,4 +10,17 @@
 
 **Test.** `tests/cli/test_restore_proof.py::test_public_certificate_of_a_restore_that_never_starts_fences_nothing`. The script of the report no longer stops the lab.
 
-**What remains.** A rehearsal that is started with the old authority, within reach of the real lab, fences it. That is the purpose of the announcement, and nothing tells such a start from a real one.
+**The second half.** A rehearsal that was started with the old authority, within reach of the real lab, still fenced it at once. Its keys and its log equal those of a real replacement.
+
+| Option | Result |
+|---|---|
+| The restore asks whether this is a replacement | A rehearsal repeats the real command, with its answers |
+| The old lab waits while a successor answers | It still stops the healthy lab |
+| The new lab announces itself after its first step | A rehearsal may well train with workers of its own |
+| **It announces itself once it has saved work of a node that also has saved work from before the loss** | Chosen. Such a node's directory has moved, which takes a new invite or the old address |
+
+**Cost.** A lost lab that returns at other addresses goes on under its own run id until the first of its workers works in the new one. It goes on for good if the backup knows none of the workers that move.
+
+**Tests.** `test_rehearsed_lab_that_is_started_later_does_not_end_the_healthy_lab` and `test_restored_lab_announces_itself_once_a_worker_of_the_lost_lab_has_saved_work_in_it` in `tests/cli/test_rehearsed_restores.py`.
+
+**What remains.** A rehearsal that takes over an address of the real lab, or the directory of a real worker, is a replacement for all that either lab can tell.

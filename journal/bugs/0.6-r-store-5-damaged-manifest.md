@@ -6,7 +6,7 @@
 
 **Cause.** `fetch_manifest` required the object, although nearly all of its content has a second copy.
 
-**Fix.** `fetch_manifest` rebuilds a damaged manifest, for every command that reads one. The key has the entry count, so the entries of an interrupted backup stay excluded. A directory has the files beside its store. A bucket has the description and the authority's certificate in `labs/`, if the lab's own store is a bucket. An unavailable manifest is still an error. A second copy of the manifest would not have helped existing backups.
+**Fix.** `fetch_manifest` rebuilds a damaged manifest, for every command that reads one. The key has the entry count, so the entries of an interrupted backup stay excluded. A directory has the files beside its store. A bucket has the description and the authority's certificate in `labs/` (r-last-1). An unavailable manifest is still an error. A second copy of the manifest would not have helped existing backups.
 
 **Twin.** A damaged record of an earlier lossy restore, in `successors/`, also made its backup unrestorable. Its key still proves that the later lab exists, so the restore now asks for consent to the loss (`test_backup_with_a_damaged_record_of_an_earlier_restore_is_restored`). In a lab's store, that record bounds the log, and stays required.
 
@@ -15,4 +15,3 @@
 **Tests.** In `tests/cli/test_backup_faults.py`: `test_backup_whose_manifest_is_damaged_is_restored_up_to_that_manifest` and `test_directory_whose_manifest_is_damaged_still_leads_to_its_lab`.
 
 **Remains.** A bucket has no second copy of the lab's directory name, or of the dates that were exported while no leader ran. The command says so. Without the former, a restore finds the lab's store only if that is a bucket, and otherwise asks for consent to the loss.
-If the lab's store is on its coordinators' disks, a bucket has no second copy of the description or the certificate either. A restore then cannot verify `--authority`, `export` needs `--dataset`, and a backup of that backup works only to a directory. That copy lacks the same files, and prints no notice.

@@ -299,3 +299,10 @@ def test_restore_with_the_authority_announces_that_it_ends_an_unfenced_lab(lab):
     shutil.rmtree(lab.lab)
     assert "ends the old one" in get_error(*lab.get_restore_command("--authority", authority))
     assert "ends the old one" not in get_error(*lab.get_restore_command())
+
+
+def test_bucket_backup_of_a_lab_on_disks_exports_with_a_damaged_manifest(lab, monkeypatch):
+    run_command("admin", "backup", lab.lab, "--output-directory", BUCKET_URL)
+    damage_manifest(monkeypatch, lab, BUCKET_URL)
+    exit_status, _, errors = capture_command("export", BUCKET_URL, "--output-directory", lab.root / "model")
+    assert exit_status == 0, errors

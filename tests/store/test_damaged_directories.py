@@ -8,10 +8,12 @@ import shutil
 import sqlite3
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.storage.database import Database
 from swarmpipe.store import index, node
 from swarmpipe.store.base import LostObjectError
 from swarmpipe.store.directory import ObjectDirectory
@@ -97,6 +99,20 @@ def test_index_of_version_1_keeps_its_deletions_and_cursors(tmp_path, read_only)
         check_answers(directory)
         assert directory.is_complete and directory.get_cursor(2) == PEER_CURSOR
         assert set(directory.get_versions(DELETED_KEYS)) == {2}
+
+
+def test_index_of_version_1_opens_on_a_full_disk_and_is_converted_by_the_first_write(tmp_path, monkeypatch):
+    create_directory(tmp_path, index_version=1)
+    with contextlib.ExitStack() as stack:
+        with monkeypatch.context() as patch:
+            patch.setattr(Database, "_create_schema", mock.Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
+            directories = [stack.enter_context(open_directory(tmp_path)) for _ in range(2)]
+            check_answers(directories[0])
+            with pytest.raises(OSError, match="disk is full"):
+                directories[0].write_object("log/new", 1, b"")
+        for number, directory in enumerate(directories):
+            directory.write_object(f"log/new-{number}", 1, b"")
+        assert directories[0].list_keys("log/new", "") == ["log/new-0", "log/new-1"]
 
 
 def test_row_that_changes_while_the_directory_is_open_is_no_deletion(tmp_path):

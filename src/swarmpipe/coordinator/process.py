@@ -181,7 +181,8 @@ class Coordinator:
 
     async def _start(self, log: OrderedLog, archive: Archive, dataset: Dataset, tasks: TaskSet) -> None:
         self.replica = await LogReplica.open(archive, self.store, self._set_log_error)
-        self.log = ReplicatedLog(log, self.store, self.replica, self.endpoint, self.lab.description)
+        grant_key = self.lab.load_secret().grant_signer.public_key
+        self.log = ReplicatedLog(log, self.store, self.replica, self.endpoint, self.lab.description, grant_key)
         follow_access_list(self.replica, self.endpoint)  # before the handlers that a retired key must not reach
         serve_gateway(self.store, self.endpoint, lambda key: archive.run_in_thread(read_stored_object, archive, key))
         self.endpoint.register(ListDamagedKeys, lambda *_: self._list_damaged_keys(), ["referee"])
@@ -213,9 +214,8 @@ class Coordinator:
                     weights = self.lab.description.weights
                     mix = create_mix(dataset, weights, config, self.lab.create_keyring()) if len(weights) > 1 else []
                     batch_count = dataset.count_batches(config)
-                    grant_key = self.lab.load_secret().grant_signer.public_key
                     created = entries.RunCreated(
-                        entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix, grant_key
+                        entries.LOG_FORMAT_VERSION, config, batch_count, dataset.digest, mix, self.log.grant_key
                     )
                     await self.log.append(lambda: None if self.replica.state else (created, []))  # noqa: B023
                 break
@@ -237,7 +237,7 @@ class Coordinator:
         except DivergedLogError as error:
             if peer.role == "admin":  # A file that the operator has misplaced must not stop the lab.
                 return Page([], rejection=f"the operator's cache is no copy of the live log: {error}")
-            await self.log.record_missing_position(message.position)
+            await self.log.record_missing_position(message.position, message.grant_keys)
             raise
         if peer.role == "referee":
             self.log.witness_ids.add(peer.node_id)

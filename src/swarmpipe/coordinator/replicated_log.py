@@ -42,8 +42,15 @@ class ReplicatedLog:
     """
 
     def __init__(
-        self, log: OrderedLog, store: Store, replica: LogReplica, endpoint: Endpoint, description: RunDescription
+        self,
+        log: OrderedLog,
+        store: Store,
+        replica: LogReplica,
+        endpoint: Endpoint,
+        description: RunDescription,
+        grant_key: bytes = b"",
     ) -> None:
+        self.grant_key = grant_key  # the public one, which identifies this lab in the log
         self.log = log
         self.replica = replica
         self.append_error = ""  # of the latest append
@@ -117,8 +124,13 @@ class ReplicatedLog:
                 "belongs to another run, or to the lab before a restore, move it away instead"
             )
 
-    async def record_missing_position(self, position: LogPosition) -> None:
-        """Keep the proof that the store lacks position, so that no restore takes it for the lab's current store."""
+    async def record_missing_position(self, position: LogPosition, grant_keys: Sequence[bytes] = ()) -> None:
+        """Keep the proof that the store lacks position, so that no restore takes it for the lab's current store.
+
+        grant_keys are those of the cache that has position. One of another run or of a former lab proves nothing.
+        """
+        if grant_keys and self.grant_key not in grant_keys:
+            return
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(LAB_TIMEOUT_S):
                 await stored_log.check_generation(self._store, self._description.generation)
@@ -269,7 +281,7 @@ class ReplicatedLog:
     async def _require_stored(self, position: LogPosition, holder: str) -> None:
         if not await stored_log.contains_position(self._store, position):
             message = f"the store lacks entry {position.entry_count - 1} of {holder}; {_OLD_STORE_HINT}"
-            await self.record_missing_position(position)
+            await self.record_missing_position(position, self.replica.grant_keys)
             is_final = self._description.store or not self._peers  # Otherwise an absent machine may have the entry.
             raise DivergedLogError(message) if is_final else UnavailableError(message)
 

@@ -20,6 +20,7 @@ from swarmpipe.operations.store_copy import (
     copy_objects,
     list_manifests,
     put_manifest,
+    retry_request,
 )
 from swarmpipe.operations.unlogged_dates import get_date_file_name, read_common_dates
 from swarmpipe.protocol.encoding import encode_json
@@ -29,6 +30,7 @@ from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
+from swarmpipe.runlog.lab_records import put_lab_files
 from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, RunState
 from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, read_generation, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -153,6 +155,8 @@ async def _copy_store(
         source = await stack.enter_async_context(location.open_store())
         target = TrackedStore(await stack.enter_async_context(open_store(destination, writable=True)))
         previous = await _find_previous_backup(target, destination, archive)
+        if "://" in destination:  # the second copy of these files, which a directory has beside its store
+            await retry_request(put_lab_files, target, files)
         damaged_keys = await copy_objects(source, target, report)
         verification = await verify_store(
             target,

@@ -12,6 +12,7 @@ from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog.lab_directories import Address, LabDirectory, format_address
 from swarmpipe.runlog.lab_records import put_lab_record
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import write_marker
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
@@ -63,6 +64,25 @@ async def claim_store(coordinator: Coordinator) -> None:
             if not (is_idle_copy or coordinator.log.find_missing_witness()):
                 return await asyncio.to_thread(mark_original, store_path)
         await asyncio.sleep(CLAIM_RETRY_DELAY_S)
+
+
+async def fence_predecessors(coordinator: Coordinator) -> None:
+    """A rehearsal has the same keys as a replacement, so only the move of a predecessor's worker shows the latter."""
+    if coordinator.lab.description.former_coordinators:
+        while not has_moved_worker(coordinator.state):
+            await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+        await announce_succession(coordinator.lab)
+
+
+def has_moved_worker(state: RunState) -> bool:
+    """Return whether a node within its holding period has saved work from both before and after the latest loss."""
+    lost_step, ledger = state.backups.lost_step, state.ledger
+    for node_id in ledger.holding_ids:
+        if state.admission_steps.read_value(node_id) < lost_step:
+            steps = list(itertools.chain(*ledger.read_balance(node_id).saved_steps.values()))
+            if steps and min(steps) <= lost_step < max(steps):
+                return True
+    return False
 
 
 async def announce_succession(lab: LabDirectory) -> None:

@@ -19,7 +19,7 @@ from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, serve_dashboard
 from swarmpipe.dashboard.status import MachineCosts
 from swarmpipe.dashboard.webhook import AlertNotifier
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
-from swarmpipe.operations.fencing import announce_succession, claim_store, watch_successors
+from swarmpipe.operations.fencing import claim_store, fence_predecessors, watch_successors
 from swarmpipe.operations.portal_service import PortalService
 from swarmpipe.operations.run_file import DASHBOARD_PORT_OFFSET
 from swarmpipe.operations.service import OperatorService
@@ -93,7 +93,7 @@ async def run_coordinator(
         _log_exported_dates,
         claim_store,
         lambda _: watch_successors(lab, coordinator.store, coordinator.endpoint),
-        lambda _: announce_succession(lab),
+        fence_predecessors,
     ]
     service = OperatorService(coordinator)
     service.status.machine_costs = estimate_costs(lab.description.config)

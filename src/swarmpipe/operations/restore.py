@@ -180,7 +180,7 @@ class _Restore:
                 "none on an old copy."
             )
         if consequences and self._fence_error and self._predecessor.authority:
-            consequences["loss"] += " Once started, the new lab ends the old one for good as soon as it reaches it."
+            consequences["loss"] += " The new lab ends the old one for good once a worker has moved between them."
         entry_count = self._state.entry_count
         self._confirmation.require_consent(consequences | self._consequences, entry_count, self._request.is_outdated)
 
@@ -329,7 +329,7 @@ class _Restore:
             )
         if self._fence_error:
             is_endorsed = not self._predecessor.describe_doubt(self._search.get_latest_generation())
-            limit = ", unless the new lab reaches it at a known address" * is_endorsed
+            limit = ", unless one of its workers moves to the new lab, and that reaches it" * is_endorsed
             lines.append(
                 f"The old lab is not fenced ({self._fence_error}). Stop its coordinators for good. If it returns, it "
                 f"can go on saving under its own run id{limit}."

@@ -94,8 +94,9 @@ class LogFollower:
         while True:
             hint.clear()
             position, request_time = await self._replica.get_final_position(), time.monotonic()
+            request = ReadCurrentLog(position, not self.is_current, grant_keys=self._replica.grant_keys)
             try:
-                page = await fetch_page(self._endpoint, coordinator, ReadCurrentLog(position, not self.is_current))
+                page = await fetch_page(self._endpoint, coordinator, request)
                 if page.rejection:
                     raise UserError(page.rejection)
                 await self._replica.extend(position.entry_count, page.items)

@@ -1,11 +1,14 @@
 """What a lab records about itself in its store, for a restore that has none of the lab's other files."""
 
+import contextlib
+from collections.abc import Mapping
+
 import msgspec
 
 from swarmpipe.protocol.blobs import hash_bytes
-from swarmpipe.protocol.encoding import decode, encode, encode_json
+from swarmpipe.protocol.encoding import decode, decode_json, encode, encode_json
 from swarmpipe.protocol.log_position import LogPosition
-from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory
+from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME, LabDirectory, RunDescription
 from swarmpipe.store.base import Store, require_object
 from swarmpipe.transport.certificates import AUTHORITY_FILE
 
@@ -18,10 +21,20 @@ class LabRecord(msgspec.Struct, frozen=True):
 
 
 async def put_lab_record(store: Store, lab: LabDirectory) -> None:
-    if await store.get(key := f"{LAB_PREFIX}{lab.description.generation:015}") is None:
+    if await store.get(_get_lab_key(lab.description)) is None:
         description = encode_json(lab.description.remove_credentials())
-        files = {DESCRIPTION_FILE_NAME: description, AUTHORITY_FILE: lab.credentials.authority_pem}
-        await store.put(key, encode(LabRecord(files)))
+        await put_lab_files(store, {DESCRIPTION_FILE_NAME: description, AUTHORITY_FILE: lab.credentials.authority_pem})
+
+
+async def put_lab_files(store: Store, files: Mapping[str, bytes]) -> None:
+    """Write the record of the lab that the files of a backup's manifest describe, if they have all of it."""
+    with contextlib.suppress(KeyError, msgspec.DecodeError):
+        key = _get_lab_key(decode_json(files[DESCRIPTION_FILE_NAME], RunDescription))
+        await store.put(key, encode(LabRecord({name: files[name] for name in (DESCRIPTION_FILE_NAME, AUTHORITY_FILE)})))
+
+
+def _get_lab_key(description: RunDescription) -> str:
+    return f"{LAB_PREFIX}{description.generation:015}"
 
 
 async def fetch_lab_files(store: Store) -> dict[str, bytes]:

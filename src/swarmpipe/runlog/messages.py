@@ -19,6 +19,7 @@ class ReadCurrentLog(Message, frozen=True):
     position: LogPosition
     is_linearizable: bool  # the coordinator first reads the log again
     announced_bytes: int = 0
+    grant_keys: list[bytes] = []  # of the labs whose entries the requester has
 
 
 class Page(Message, frozen=True):

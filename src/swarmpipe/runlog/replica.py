@@ -302,6 +302,10 @@ class LogReplica:
     def entry_count(self) -> int:
         return self.state.entry_count if self.state else 0
 
+    @property
+    def grant_keys(self) -> list[bytes]:
+        return list(self.state.backups.grant_keys) if self.state else []
+
     async def get_final_position(self) -> LogPosition:
         """Wait for the entries that are being added, so that a request does not download them again."""
         async with self._lock:

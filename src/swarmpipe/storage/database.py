@@ -5,7 +5,7 @@ import os
 import sqlite3
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ class Schema(NamedTuple):
     statements: Sequence[str]
     fill: Callable[[sqlite3.Connection], None] | None = None  # follows statements in a new file, in one transaction
     verify: Callable[[sqlite3.Connection], None] | None = None  # at each opening; raises CorruptRowError
+    reads_earlier_versions: bool = False  # Then a conversion that fails at the opening is left to the next write.
 
 
 class CorruptRowError(sqlite3.DatabaseError):
@@ -41,6 +42,7 @@ class Database:
 
     def __init__(self, path: Path, schema: Schema, *, read_only: bool = False) -> None:
         self._path = path
+        self._schema = schema
         self._is_discardable = not read_only
         self._is_verified = False
         self._lock = threading.Lock()
@@ -72,7 +74,8 @@ class Database:
                     self._connection.execute(f"PRAGMA journal_size_limit = {_MAX_IDLE_WAL_BYTES}")
                 self.version = self._check_schema(schema, allow_empty=not read_only)
                 if self.version < schema.version and not read_only:
-                    self._create_schema(schema)
+                    with suppress(*[OSError] * bool(self.version and schema.reads_earlier_versions)):
+                        self._create_schema(schema)
                 if schema.verify:
                     with self.begin_read() as connection:
                         schema.verify(connection)
@@ -89,9 +92,14 @@ class Database:
             self._connection.execute("BEGIN")
             yield self._connection
 
-    @contextmanager
-    def begin_write(self, *, durable: bool = True) -> Iterator[sqlite3.Connection]:
+    def begin_write(self, *, durable: bool = True) -> AbstractContextManager[sqlite3.Connection]:
         """Commit on exit, with fsync if durable; roll back on an exception."""
+        if self.version < self._schema.version:
+            self._create_schema(self._schema)
+        return self._begin_immediate(durable)
+
+    @contextmanager
+    def _begin_immediate(self, durable: bool) -> Iterator[sqlite3.Connection]:
         with self._lock, self._translate_errors(), self._connection:
             self._connection.execute(f"PRAGMA synchronous = {'FULL' if durable else 'NORMAL'}")
             self._connection.execute("BEGIN IMMEDIATE")
@@ -115,15 +123,17 @@ class Database:
         return int(version)
 
     def _create_schema(self, schema: Schema) -> None:
-        with self._translate_errors():
+        with self._lock, self._translate_errors():
             self._connection.execute("PRAGMA journal_mode = WAL")
-        with self.begin_write() as connection:
-            for statement in schema.statements:
-                connection.execute(statement)
-            if schema.fill and self.version == 0:
-                schema.fill(connection)
-            connection.execute(f"PRAGMA application_id = {schema.application_id}")
-            connection.execute(f"PRAGMA user_version = {schema.version}")
+        with self._begin_immediate(durable=True) as connection:
+            (version,) = connection.execute("PRAGMA user_version").fetchone()
+            if not self.version or version < schema.version:  # Another writer may have converted it meanwhile.
+                for statement in schema.statements:
+                    connection.execute(statement)
+                if schema.fill and self.version == 0:
+                    schema.fill(connection)
+                connection.execute(f"PRAGMA application_id = {schema.application_id}")
+                connection.execute(f"PRAGMA user_version = {schema.version}")
         sync_directory(self._path.parent)
         self.version = schema.version
 

@@ -22,7 +22,8 @@ STORE_DIRECTORY_NAME = "store"
 OBJECTS_DIRECTORY_NAME = "objects"
 INDEX_FILE_NAME = "index.sqlite"
 LOCK_COUNT = 256
-RESERVE_PREFIXES = ("log/", "records/", "generations/", "successors/", "missing/")  # whose keys may use the reserve
+_MARKER_PREFIX, _SUCCESSOR_PREFIX = "generations/", "successors/"
+RESERVE_PREFIXES = ("log/", "records/", _MARKER_PREFIX, _SUCCESSOR_PREFIX, "missing/")  # whose keys may use the reserve
 RESERVE_FRACTION = 1 / 8  # of the disk
 MAX_RESERVE_BYTES = 256 << 20  # A step of `20b` adds a few MB to the log, the archive and the index.
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EIO)
@@ -44,13 +45,15 @@ class ObjectDirectory:
         self._tree_lock, self._open_paths = threading.Lock(), set[Path]()  # No deletion removes a directory of these.
         self._cursors: dict[int, Cursor] = {}
         self._unindexed_keys: list[str] = []
-        schema = index.SCHEMA._replace(fill=self._index_files, verify=self._compare_with_files)
+        schema = index.SCHEMA._replace(
+            fill=self._index_files, verify=self._compare_with_files, reads_earlier_versions=True
+        )
         self._index = Database((index_directory or path) / INDEX_FILE_NAME, schema, read_only=read_only)
         if not (read_only or index_directory):
             create_directory(path / OBJECTS_DIRECTORY_NAME)
         if self._unindexed_keys and not read_only:
             with contextlib.suppress(OSError):  # A full disk must still open. The next opening repeats this.
-                self.record_changes((key, 1) for key in self._unindexed_keys if self._is_intact(key))
+                self.record_changes((key, 1) for key in self._select_acknowledged(self._unindexed_keys))
         self.is_complete = self.get_cursor(_COMPLETE_ID) != Cursor()
 
     def get_object_path(self, key: str) -> Path:
@@ -172,6 +175,21 @@ class ObjectDirectory:
             for parent in path.parents[: len(path.parents) - len(self.path.parents) - 3]:
                 if parent not in busy_paths:
                     parent.rmdir()
+
+    def _select_acknowledged(self, unindexed_keys: list[str]) -> list[str]:
+        """Return the intact files, except a further marker without the record that follows each successful fence.
+
+        Its put has failed or was killed, so the lab may have gone on, and no other lab exists.
+        """
+        has_marker = bool(self.list_keys(_MARKER_PREFIX, ""))
+
+        def is_failed_fence(key: str) -> bool:
+            is_further_marker = has_marker and key.startswith(_MARKER_PREFIX)
+            return (
+                is_further_marker and not self.get_object_path(key.replace(_MARKER_PREFIX, _SUCCESSOR_PREFIX)).exists()
+            )
+
+        return [key for key in unindexed_keys if not is_failed_fence(key) and self._is_intact(key)]
 
     def _is_intact(self, key: str) -> bool:
         with contextlib.suppress(OSError):

@@ -9,6 +9,7 @@ from msgspec.msgpack import decode
 
 from benchmarks.independent_check.formats import (
     CLOSED_TAG,
+    FLAG_CHECK_INDEX,
     OPENED_TAG,
     Audits,
     StageRecord,
@@ -58,7 +59,7 @@ class LogRules:
         self.updates, self.forged_hops = [], {}  # forged_hops has the forged value, by batch id and stage index
         self.flags, self.flag_steps, self.flagged_ids, self.overturned_ids = {}, {}, set(), set()
         self.convicted_ids, self.checks, self.audit_amounts = set(), {}, defaultdict(int)
-        self.penalties, self.forfeited_ids = set(), set()
+        self.penalties, self.forfeited_ids, self.paid_check_ids = set(), set(), set()
         self.state_sources = {b"": frozenset()}  # the contributors and aggregators in each optimizer state
         self.rollback_step, self.min_version, self.is_log_complete = None, 0, True
         self.lineages, self.discards_work, self.restore_count = {}, False, 0
@@ -130,25 +131,36 @@ class LogRules:
 
     def add_audits(self, values):
         audits = create_tuple(Audits, values)
-        for tag, check_id, node_id, *fields in audits.checks:
-            check = self.checks.get(check_id)
-            if tag == OPENED_TAG and not check:
-                self.checks[check_id] = Check(node_id, fields[1], self.entry_index)
-            elif tag == CLOSED_TAG and check and check.outcome == "open" and node_id not in self.flagged_ids:
-                check.outcome, check.auditor_ids = fields[0], fields[1]
-                self.require(fields[0] == "passed" or fields[4], "rule 6: a forfeit has no signature", node_id)
-                is_allowed = self.observations.may_forfeit(node_id) or not self.observations.is_honest(node_id)
-                self.require(fields[0] == "passed" or is_allowed, "rule 1: a forfeit lacks consent", node_id)
-                self.counts["forfeited checks"] += fields[0] != "passed"
-                self.forfeited_ids.update([node_id] * (fields[0] != "passed"))
-                self.require(node_id not in fields[1], "rule 2: a node audits itself", node_id)
-                for auditor_id in set(fields[1]) if fields[0] == "passed" else ():
-                    self.audit_amounts[auditor_id] += fields[2]
+        for tag, *fields in audits.checks:  # No other kind of event holds or pays credit.
+            if tag == OPENED_TAG:
+                self.checks.setdefault(fields[0], Check(fields[1], fields[3], self.entry_index))
+            elif tag == CLOSED_TAG:
+                self.close_check(*fields)
         for node_id, kind, _, _, until_step, *_ in audits.penalties:
             if self.observations.is_honest(node_id) and (node_id, kind, until_step) not in self.penalties:
                 self.penalties.add((node_id, kind, until_step))
                 self.counts[f"penalties of honest nodes: {kind}"] += 1
                 self.require(kind != "proven", "rule 1: an honest node has a proven offense", node_id)
+
+    def close_check(self, check_id, node_id, outcome, auditor_ids, amount, _, forfeit, *__):
+        """After a flag that names its check, a pass still pays its auditors and releases nothing."""
+        check, is_passed = self.checks.get(check_id), outcome == "passed"
+        if not check or check.outcome != "open" or check_id in self.paid_check_ids:
+            return
+        if node_id not in self.flagged_ids:
+            check.outcome, check.auditor_ids = outcome, auditor_ids
+            self.require(is_passed or forfeit, "rule 6: a forfeit has no signature", node_id)
+            is_allowed = self.observations.may_forfeit(node_id) or not self.observations.is_honest(node_id)
+            self.require(is_passed or is_allowed, "rule 1: a forfeit lacks consent", node_id)
+            self.counts["forfeited checks"] += not is_passed
+            self.forfeited_ids.update([node_id] * (not is_passed))
+        elif not any(self.flags[node_id][FLAG_CHECK_INDEX:]):
+            return
+        self.require(node_id not in auditor_ids, "rule 2: a node audits itself", node_id)
+        if is_passed:
+            self.paid_check_ids.add(check_id)
+            for auditor_id in set(auditor_ids):
+                self.audit_amounts[auditor_id] += amount
 
     def check_step(self, entry):
         step, late_ids = entry["step"], {flag[0] for flag in entry["late_flags"]}

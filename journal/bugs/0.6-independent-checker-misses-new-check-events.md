@@ -7,4 +7,4 @@ and let a pass after a flag pay its auditors. No test ran the checker, so nothin
 
 **Fix.** It selects an event by its tag before it reads a field, and counts that pay. 80 simulated seeds then passed it.
 
-**Test.** `tests/testbed/test_independent_check.py` judges three simulated seeds with it. There is no cost in the product.
+**Test.** `tests/testbed/test_independent_check.py` gives it every kind of event, and a simulated run. Three simulated seeds alone, the first attempt, passed without the fix too. There is no cost in the product.

@@ -79,7 +79,7 @@ def test_damaged_row_causes_a_replay_of_the_log_and_is_rewritten(log, change):
 
 def test_snapshot_of_a_release_whose_rows_have_other_fields_is_ignored(log, monkeypatch):
     monkeypatch.setitem(Balance.__annotations__, "refused_hops", list[Notice])
-    monkeypatch.setattr(snapshot, "_hash_schema", snapshot._hash_schema.__wrapped__)
+    monkeypatch.setattr(snapshot, "hash_schema", snapshot.hash_schema.__wrapped__)
     replay = Replay(log.archive)
     assert replay.index.stored_count == 0 and replay.state == log.state
 

@@ -78,6 +78,7 @@ class ReplicatedLog:
         await stored_log.check_generation(store, self._description.generation)
         await self._require_stored(replica.position, str(replica.archive.path))
         while encoded_entries := await self._fetch_stored_entries(position := replica.position):
+            await replica.skip_to_stored_state(encoded_entries)
             await self._apply_entries(position, encoded_entries)  # catch_up may have advanced the replica meanwhile.
         await self.log.skip_entries(position := replica.position)
         with contextlib.suppress(CompactedError):

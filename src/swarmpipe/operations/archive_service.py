@@ -7,6 +7,7 @@ import weakref
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.operations.messages import PrepareIndexRows, PrepareSnapshot, ReadPrepared
 from swarmpipe.protocol.encoding import encode
+from swarmpipe.runlog.history_copy import copy_index_rows
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import complete_despite_cancellation
 from swarmpipe.storage.archive import DamagedArchiveError
@@ -41,11 +42,15 @@ class ArchiveService:
     async def _prepare_index_rows(self, connection: Connection, request: PrepareIndexRows) -> int:
         if request.index_id != self._index_id:
             raise UnavailableError("the coordinator has restarted during the command; repeat it")
-        archive = self._coordinator.replica.archive
+        archive, bounds = (
+            self._coordinator.replica.archive,
+            (request.kind, request.start, request.stop, request.is_last_only),
+        )
+        with contextlib.suppress(DamagedArchiveError, OSError):  # query_index then raises DamagedArchiveError.
+            await copy_index_rows(self._coordinator.store, archive, *bounds)
 
         def encode_rows() -> bytes:
             try:
-                bounds = request.kind, request.start, request.stop, request.is_last_only
                 return encode(archive.query_index(*bounds, max_bytes=MAX_OBJECT_BYTES))
             except DamagedArchiveError:
                 return encode(None)

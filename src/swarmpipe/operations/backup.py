@@ -32,6 +32,7 @@ from swarmpipe.runlog.entries import ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.lab_records import put_lab_files
 from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, RunState
+from swarmpipe.runlog.state_writing import delete_replaced_states
 from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, read_generation, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.event_loop import run_event_loop
@@ -232,3 +233,4 @@ async def _delete_released(source: Store, target: Store, archive: Archive, state
             released_keys |= keys.difference(await source.list_keys(prefix))
     needed_keys = await list_needed_keys(target, archive, state, released_keys) if released_keys else set()
     await map_concurrently(target.delete, sorted(released_keys - needed_keys))
+    await delete_replaced_states(target, state)

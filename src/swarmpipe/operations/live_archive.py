@@ -4,30 +4,26 @@ The operator's cache has every entry, which exposes a lab that runs on old disks
 from a coordinator. The stage records, which are 99% of the log's bytes, come from the store when they are read.
 """
 
-import asyncio
 import contextlib
 import functools
 import math
-import threading
 import weakref
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, TypeVar
 
+from swarmpipe.operations.blocking_context import BlockingContext
 from swarmpipe.operations.client import AdminClient, LiveRun
 from swarmpipe.operations.messages import PrepareIndexRows, PrepareSnapshot, ReadPrepared
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.log_position import LogPosition
-from swarmpipe.runlog.decoding import decode_entry
-from swarmpipe.runlog.entries import StepSaved
 from swarmpipe.runlog.follower import fetch_page
+from swarmpipe.runlog.history_copy import copy_entry_records
 from swarmpipe.runlog.messages import CountEntries, Page, ReadCurrentLog
-from swarmpipe.runlog.replica import READ_LIMIT, copy_records, repair_archive
+from swarmpipe.runlog.replica import repair_archive
 from swarmpipe.runlog.stored_log import fetch_records
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive, DamagedArchiveError, Snapshot
 from swarmpipe.store.base import MAX_OBJECT_BYTES
 from swarmpipe.store.gateway import LISTING_TIMEOUT_S, PROBE_TIMEOUT_S
@@ -45,7 +41,7 @@ class LiveArchive(Archive):
     def __init__(self, live: LiveRun, pin: tuple[Snapshot | None, int], contact: Contact, index_id: bytes) -> None:
         """The index with index_id, at contact, has the rows of the pinned snapshot's entries."""
         super().__init__(live.admin.path / LOG_CACHE_FILE_NAME, read_only=True)
-        self._pin, self._contact, self._index_id, self._client = pin, contact, index_id, _BlockingClient(live)
+        self._pin, self._contact, self._index_id, self._client = pin, contact, index_id, BlockingContext(live.connect)
         weakref.finalize(self, self._client.close)
 
     def get_blob(self, digest: bytes) -> bytes | None:
@@ -67,40 +63,6 @@ class LiveArchive(Archive):
     def close(self) -> None:
         self._client.close()
         super().close()
-
-
-class _BlockingClient:
-    """Runs a client on a thread of its own from the first call on, since a caller's thread may run an event loop."""
-
-    def __init__(self, live: LiveRun) -> None:
-        self._live = live
-        self._lock = threading.Lock()  # A coordinator keeps one result for each connection.
-        self._start: Future[AdminClient] | None = None
-
-    def execute(self, operation: Callable[[AdminClient], Awaitable[T]]) -> T:
-        async def run_operation(client: AdminClient) -> T:
-            return await operation(client)
-
-        with self._lock:
-            if self._start is None:
-                self._start = Future()
-                threading.Thread(target=run_event_loop, args=[self._serve(self._start)], daemon=True).start()
-            return asyncio.run_coroutine_threadsafe(run_operation(self._start.result()), self._loop).result()
-
-    def close(self) -> None:
-        start, self._start = self._start, None
-        if start and not start.exception():
-            self._loop.call_soon_threadsafe(self._is_closed.set)
-
-    async def _serve(self, start: Future[AdminClient]) -> None:
-        self._loop, self._is_closed = asyncio.get_running_loop(), asyncio.Event()
-        async with contextlib.AsyncExitStack() as stack:
-            try:
-                start.set_result(await stack.enter_async_context(self._live.connect()))
-            except Exception as error:
-                start.set_exception(error)
-            else:
-                await self._is_closed.wait()
 
 
 async def open_live_archive(live: LiveRun, client: AdminClient, copies_records: bool) -> LiveArchive:
@@ -131,7 +93,8 @@ async def open_live_archive(live: LiveRun, client: AdminClient, copies_records: 
         if not cache.contains_position(position):
             raise UserError(f"the state of {contact.host}:{contact.port} belongs to another log than {cache.path}")
         if copies_records:
-            await _repair_and_retry(cache, client, lambda: _copy_all_records(cache, client))
+            indices = range(cache.count_entries())
+            await _repair_and_retry(cache, client, lambda: copy_entry_records(client.store, cache, indices))
     return LiveArchive(live, (snapshot, entry_count), contact, index_id)
 
 
@@ -170,10 +133,3 @@ async def _copy_entries(cache: Archive, client: AdminClient, entry_count: int) -
         cache.append_entries(position.entry_count, page.items)
         if position.entry_count + len(page.items) >= entry_count:
             return
-
-
-async def _copy_all_records(cache: Archive, client: AdminClient) -> None:
-    for start in range(0, cache.count_entries(), READ_LIMIT):
-        entries = map(decode_entry, cache.read_entries(start, READ_LIMIT))
-        digests = [digest for entry in entries if isinstance(entry, StepSaved) for digest in entry.record_digests]
-        await copy_records(client.store, cache, digests)

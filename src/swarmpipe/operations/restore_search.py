@@ -17,6 +17,7 @@ from swarmpipe.operations.store_check import find_missing_step
 from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.lab_records import fetch_missing_positions
 from swarmpipe.runlog.replica import update_archive
+from swarmpipe.runlog.state_loading import load_stored_state
 from swarmpipe.runlog.stored_log import contains_position
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.archive import Archive
@@ -175,9 +176,9 @@ class SourceSearch:
         path = Path(self._stack.enter_context(tempfile.TemporaryDirectory(dir=self._scratch_directory)), "log")
         if prefix:
             prefix.copy_file(path)
-        await update_archive(
-            archive := self._stack.enter_context(closing(Archive(path))), source.store, source.entry_count
-        )
+        archive = self._stack.enter_context(closing(Archive(path)))
+        await load_stored_state(source.store, archive, source.entry_count)
+        await update_archive(archive, source.store, source.entry_count)
         if archive.count_entries() < (source.entry_count or 1):
             raise UnusableSourceError(
                 f"the log in {source.name} ends after {archive.count_entries()} entries, so it is damaged"

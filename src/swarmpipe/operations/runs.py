@@ -18,9 +18,11 @@ from swarmpipe.data.locations import LocationKeyring
 from swarmpipe.operations.client import LiveRun
 from swarmpipe.operations.live_archive import open_live_archive
 from swarmpipe.operations.store_copy import Manifest, fetch_manifest, list_manifests
+from swarmpipe.operations.stored_archive import StoredArchive
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode_json
 from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
+from swarmpipe.runlog.history_copy import copy_pending_records
 from swarmpipe.runlog.lab_directories import (
     ARCHIVE_FILE_NAME,
     AUTHORITY_DIRECTORY_NAME,
@@ -32,6 +34,7 @@ from swarmpipe.runlog.lab_directories import (
     parse_address,
 )
 from swarmpipe.runlog.replica import update_archive
+from swarmpipe.runlog.state_loading import load_stored_state
 from swarmpipe.runlog.stored_log import fetch_entries, read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import Archive
@@ -100,7 +103,8 @@ class RunLocation:
     def open_archive(self, copies_records: bool = False) -> Archive:
         """Return the log of the live run, or the longest one on disk if no coordinator answers. It never grows.
 
-        A caller that reads every stage record passes copies_records, so that a live run's are downloaded only once.
+        A caller that reads every stage record passes copies_records, so that each is downloaded only once. The
+        state of a backup then comes from a replay of the whole log.
         """
         if live := self.live:
             try:
@@ -112,28 +116,42 @@ class RunLocation:
                 print(f"swarmpipe: {notice}", file=sys.stderr)
         elif self._is_follower_directory():
             print(f"swarmpipe: {self.name} is one node's copy of the log, and may lack later steps", file=sys.stderr)
-        return self.open_stored_archive()
+        return self.open_stored_archive(copies_records)
 
-    def open_stored_archive(self) -> Archive:
-        """Return the longest archive, or a temporary one if the store has more entries."""
+    def open_stored_archive(self, copies_records: bool = False) -> Archive:
+        """Return the longest archive, or a temporary one if the store has more entries, records or index rows."""
         if not (self.archive_paths or self.store_location):
             raise UserError(f"{self.name} holds no coordinator's log")
         archive = self._open_longest_archive() if self.archive_paths else None
         if archive and not self.store_location:
+            if copies_records and archive.has_pending_ranges():
+                archive.close()
+                raise UserError(
+                    f"{archive.path} has not copied all earlier records yet; give the lab or a backup as RUN"
+                )
             return archive
-        return _run_in_thread(self._complete_archive(archive))
+        return _run_in_thread(self._complete_archive(archive, copies_records))
 
-    async def _complete_archive(self, archive: Archive | None) -> Archive:
+    async def _complete_archive(self, archive: Archive | None, copies_records: bool) -> Archive:
         async with open_store(self.store_location) as store:
-            if archive and not await fetch_entries(store, archive.read_position(), limit=1):
+            is_complete = archive and not archive.has_pending_ranges()
+            if archive and is_complete and not await fetch_entries(store, archive.read_position(), limit=1):
                 return archive
             path = Path(directory := tempfile.mkdtemp(prefix="swarmpipe-"), ARCHIVE_FILE_NAME)
             if archive:
                 with closing(archive):
                     archive.copy_file(path)
-            weakref.finalize(copy := Archive(path), shutil.rmtree, directory, ignore_errors=True)
+            weakref.finalize(
+                copy := StoredArchive(path, self.store_location), shutil.rmtree, directory, ignore_errors=True
+            )
             manifests = await list_manifests(store)  # Later entries are those of an interrupted backup.
-            await update_archive(copy, store, stop_count := manifests[-1].entry_count if manifests else None)
+            stop_count = manifests[-1].entry_count if manifests else None
+            with closing(Archive(path)) as writer:  # Its get_blob shows which records to fetch in batches.
+                if copies_records:
+                    await copy_pending_records(store, writer)
+                else:
+                    await load_stored_state(store, writer, stop_count)
+                await update_archive(writer, store, stop_count)
         if stop_count == 0:
             raise UserError(f"the first backup to {self.name} has not finished; repeat `swarmpipe admin backup`")
         if not copy.count_entries():

@@ -32,6 +32,7 @@ from swarmpipe.replication.stored_steps import (
     read_cached_file,
     select_confirmed_step_files,
 )
+from swarmpipe.runlog.history_copy import read_with_records
 from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
@@ -249,8 +250,8 @@ class StageCopy:
         return step in await asyncio.to_thread(self.checkpoints.list_held_steps, await self.read_history(step))
 
     async def read_summaries(self, steps: range) -> list[StepSummary]:
-        arguments = self._archive, self.layout.stage_index, steps, self._history
-        return await self._archive.run_in_thread(read_summaries, *arguments)
+        arguments = self.layout.stage_index, steps, self._history
+        return await read_with_records(self._store, self._archive, read_summaries, *arguments)
 
     async def read_history(self, step: int) -> list[StepSummary]:
         """Return the logged steps from the latest snapshot step up to step, or none unless step is logged."""

@@ -19,6 +19,7 @@ from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.weights_tree import hash_weight_tile
 from swarmpipe.replication.checkpoints import Checkpoints
 from swarmpipe.replication.saved_weights import SavedWeights
+from swarmpipe.runlog.history_copy import read_with_records
 from swarmpipe.runlog.replica import read_summaries
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import map_concurrently
@@ -136,7 +137,7 @@ async def select_confirmed_step_files(
     return set().union(*await map_concurrently(select_file, sorted(keys.keys() & files))), errors
 
 
-async def select_committed_files(archive: Archive, files: Iterable[StepFile]) -> set[StepFile]:
+async def select_committed_files(store: Store, archive: Archive, files: Iterable[StepFile]) -> set[StepFile]:
     """Return those of files that the log names. Their steps must be saved.
 
     A saved step has its file, so the only update of a step without a snapshot needs no read of its large record.
@@ -149,7 +150,7 @@ async def select_committed_files(archive: Archive, files: Iterable[StepFile]) ->
         if [file.kind for file in group] == ["update"]:
             committed.update(group)
             continue
-        for summary in await archive.run_in_thread(read_summaries, archive, stage_index, range(step, step + 1)):
+        for summary in await read_with_records(store, archive, read_summaries, stage_index, range(step, step + 1)):
             committed.update(set(group).intersection(list_logged_files(stage_index, [summary])))
     return committed
 
@@ -168,7 +169,7 @@ async def list_stored_steps(
 ) -> set[int]:
     """Return the saved steps that the store's whole files from first_step to last_step rebuild."""
     keys = await list_stage_keys(store, stage_index, first_step)
-    committed = await select_committed_files(archive, [file for file in keys if file.step <= last_step])
+    committed = await select_committed_files(store, archive, [file for file in keys if file.step <= last_step])
     return select_rebuilt_steps(await select_whole_step_files(store, keys, committed))
 
 
@@ -178,11 +179,12 @@ async def find_history(
     """Return the steps from the base of step up to step, whose files are whole. Raises MissingStepError."""
     keys = await list_stage_keys(store, layout.stage_index)
     return await _trace_history(
-        archive, layout, step, recent, lambda files: select_whole_step_files(store, keys, files)
+        store, archive, layout, step, recent, lambda files: select_whole_step_files(store, keys, files)
     )
 
 
 async def _trace_history(
+    store: Store,
     archive: Archive,
     layout: StageLayout,
     step: int,
@@ -194,7 +196,7 @@ async def _trace_history(
     history: list[StepSummary] = []
     while (stop := step + 1 - len(history)) > 0:
         steps = range((stop - 1) // interval * interval, stop)
-        summaries = await archive.run_in_thread(read_summaries, archive, stage_index, steps, recent)
+        summaries = await read_with_records(store, archive, read_summaries, stage_index, steps, recent)
         files = await select_files(list_logged_files(stage_index, summaries))
         for summary in reversed(summaries):
             if summary.step != step - len(history):
@@ -250,7 +252,7 @@ async def fetch_history(
     while True:
         keys = await list_stage_keys(store, stage_index)
         try:
-            history = await _trace_history(archive, cache.layout, step, recent, select_files)
+            history = await _trace_history(store, archive, cache.layout, step, recent, select_files)
         except MissingStepError as error:
             raise next((item for item in errors.values() if isinstance(item, DamagedObjectError)), error) from None
         blobs = []

@@ -25,6 +25,7 @@ AccessEntry = (
     | entries.NodeRemoved
     | entries.KeysRetired
     | entries.RunRestored
+    | entries.StateStored  # A replica that has started from that state has skipped the earlier ones.
 )
 
 

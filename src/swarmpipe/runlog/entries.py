@@ -489,11 +489,19 @@ class RefereeRemoved(BaseEntry, frozen=True):
 
 
 class ObjectsReleased(BaseEntry, frozen=True):
-    """The only decision that deletes from the store."""
+    """The only decision that deletes from the store, apart from StateStored."""
 
     # Of each stage: the steps that remain. The last segment goes on to every later step.
     segments: list[list[Segment]]
     names: list[str]  # of the other files that go: those of uncommitted rounds, evidence, verdicts and accusations
+
+
+class StateStored(BaseEntry, frozen=True):
+    """The store has the state after entry_count entries. Those before the previous StateStored may be deleted."""
+
+    entry_count: int
+    digest: bytes  # of its StateManifest
+    schema: bytes  # the hash of the state's fields in the release that wrote it
 
 
 class HeldoutMeasured(BaseEntry, frozen=True):
@@ -633,6 +641,7 @@ Entry = (
     | SignupRecorded
     | RefereeAdded
     | ObjectsReleased
+    | StateStored
     | BackupExpired
     | HeldoutMeasured
     | RunRestored

@@ -99,6 +99,8 @@ class LogFollower:
                 page = await fetch_page(self._endpoint, coordinator, request)
                 if page.rejection:
                     raise UserError(page.rejection)
+                if page.items and not page.is_last:
+                    await self._replica.skip_to_stored_state(page.items)
                 await self._replica.extend(position.entry_count, page.items)
             except (UnavailableError, OSError) as error:
                 self._set_error(str(error))

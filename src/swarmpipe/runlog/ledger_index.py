@@ -19,6 +19,7 @@ from swarmpipe.storage.archive import Archive, DamagedArchiveError, IndexRow
 
 Result = TypeVar("Result")
 
+INDEX_KINDS = ("saves", "changes", "pages")
 # A frame of all nodes follows this many bytes of changes, which a statement decodes for each end of its period.
 MIN_CHANGE_BYTES, CHANGE_BYTES_PER_NODE = 2 << 20, 32
 PAGE_NODE_COUNT = 4096  # A frame of all nodes is a list of pages, so that no call of the codec holds the GIL for long.
@@ -97,7 +98,7 @@ class LedgerIndex:
     def replace_rows(self, entry_count: int, node_count: int) -> None:
         """Replace the stored rows from stored_count to entry_count with those of recent_frames."""
         rows = list(self.create_rows(entry_count, node_count))
-        self.archive.replace_index_rows(("saves", "changes", "pages"), self.stored_count, entry_count, rows)
+        self.archive.replace_index_rows(INDEX_KINDS, self.stored_count, entry_count, rows)
 
     def _read_rows(self, read: Callable[[], Result]) -> Result:
         try:

@@ -6,7 +6,7 @@ import contextlib
 import functools
 import itertools
 import sys
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from collections.abc import Set as AbstractSet
 
 from swarmpipe.ledger.transfers import Totals
@@ -16,12 +16,15 @@ from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.versions import check_wire_version
 from swarmpipe.runlog.decoding import decode_entry, decode_record
 from swarmpipe.runlog.entries import Entry, RollbackRequested, RunCreated, RunFinished, StageRecord, StepSaved
+from swarmpipe.runlog.history_copy import copy_pending_history, copy_pending_records, copy_records
 from swarmpipe.runlog.ledger_index import Frame, LedgerIndex, create_frame
 from swarmpipe.runlog.reducers.entry import apply_entry, begin_entry, complete_entry, release_credit
 from swarmpipe.runlog.snapshot import SnapshotCodec
 from swarmpipe.runlog.state import RunState
-from swarmpipe.runlog.stored_log import fetch_entries, fetch_records, parse_entry_keys, parse_record_key
+from swarmpipe.runlog.state_loading import load_stored_state
+from swarmpipe.runlog.stored_log import fetch_entries, parse_entry_keys, parse_record_key
 from swarmpipe.runtime.errors import UnavailableError, UserError
+from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.storage.archive import Archive, DamagedArchiveError, TableRow
 from swarmpipe.store.base import Store
 
@@ -37,7 +40,7 @@ Listener = Callable[[Entry, Sequence[StageRecord]], None]
 
 
 def read_records(archive: Archive, entry: Entry) -> list[StageRecord]:
-    return [_read_record(archive, digest) for digest in entry.record_digests] if isinstance(entry, StepSaved) else []
+    return list(map(decode_record, archive.require_blobs(entry.record_digests))) if isinstance(entry, StepSaved) else []
 
 
 def _read_record(archive: Archive, digest: bytes) -> StageRecord:
@@ -80,10 +83,11 @@ def read_summaries(
     """recent is a StageState.history. It spares the search through the entries between the steps."""
     if recent and recent[0].step <= steps.start and steps.stop <= recent[-1].step + 1:
         return [summary for summary in recent if summary.step in steps]
-    summaries, learning_rate = [], 0.0
-    for entry in read_saves(archive, range(steps.start - 1, steps.stop)):
+    summaries, learning_rate, saves = [], 0.0, read_saves(archive, range(steps.start - 1, steps.stop))
+    blobs = iter(archive.require_blobs([entry.record_digests[stage_index] for entry in saves if entry.step in steps]))
+    for entry in saves:
         if entry.step in steps:
-            record = _read_record(archive, entry.record_digests[stage_index])
+            record = decode_record(next(blobs))
             summaries.append(StepSummary(entry.step, learning_rate, record.update_root, record.weights_root))
         learning_rate = entry.next_learning_rate
     return summaries
@@ -217,19 +221,6 @@ def load_state(archive: Archive) -> RunState | None:
     return Replay(archive).state
 
 
-async def copy_records(
-    store: Store, archive: Archive, digests: Collection[bytes], known: Mapping[bytes, bytes] = {}
-) -> None:
-    """Archive those of these stage records that archive lacks. known has encoded records by digest."""
-    blobs = [known[digest] for digest in digests if digest in known]
-    if unknown := [digest for digest in digests if digest not in known]:
-        missing = await archive.run_in_thread(lambda: [key for key in unknown if archive.get_blob(key) is None])
-        blobs += await fetch_records(store, missing)
-    if blobs:
-        await archive.run_in_thread(archive.put_blobs, blobs)
-    archive.missing_digests.difference_update(digests)
-
-
 async def archive_entries(
     store: Store, archive: Archive, start: int, encoded_entries: Sequence[bytes], known: Mapping[bytes, bytes] = {}
 ) -> list[Entry]:
@@ -282,6 +273,9 @@ class LogReplica:
         self.listeners: list[Listener] = []
         self._store = store
         self._lock = asyncio.Lock()
+        self._has_pending_history = asyncio.Event()
+        if archive.has_pending_ranges():
+            self._has_pending_history.set()
         self._announced: dict[int, tuple[bytes, bytes, StageRecord]] = {}  # by stage: digest, encoding and record
 
     @classmethod
@@ -290,7 +284,10 @@ class LogReplica:
         await archive.run_in_thread(archive.find_damaged_index)
         while True:
             try:
+                is_record_missing = bool(archive.missing_digests)
                 await repair_archive(store, archive)
+                if is_record_missing:  # Without a usable snapshot, the replay needs them all.
+                    await copy_pending_records(store, archive)
             except (UnavailableError, OSError) as error:
                 report_error(str(error))
                 await asyncio.sleep(REPAIR_INTERVAL_S)
@@ -331,6 +328,17 @@ class LogReplica:
                 await self._apply_entries([data])
             return position.entry_count < self.entry_count
 
+    async def skip_to_stored_state(self, first_entries: Sequence[bytes]) -> None:
+        """Advance an empty copy of the log that starts with first_entries. No listener gets the skipped entries."""
+        async with self._lock:
+            if self.state is None and await load_stored_state(self._store, self.archive, first_entries=first_entries):
+                replay = await self.archive.run_in_thread(Replay, self.archive)
+                assert replay.state is not None
+                check_wire_version(replay.state.config.membership.min_wire_version)
+                self.position = self.archive.read_position(replay.state.entry_count)
+                self._replay, self.state = replay, replay.state
+                self._has_pending_history.set()
+
     async def extend(self, start: int, encoded_entries: Sequence[bytes]) -> None:
         """Add entries that the store has from index start, skipping those already applied.
 
@@ -342,6 +350,16 @@ class LogReplica:
 
     async def run_repairs(self, damaged_keys: AbstractSet[str] = frozenset()) -> None:
         """Repair the archive from the store, and the store's damaged_keys, which may have no other copy, from it."""
+        tasks = TaskSet()
+        tasks.spawn_service(self._repair_copies(damaged_keys))
+        tasks.spawn(self._copy_history())
+        await tasks.run()
+
+    async def _copy_history(self) -> None:
+        await self._has_pending_history.wait()
+        await copy_pending_history(self._store, self.archive)
+
+    async def _repair_copies(self, damaged_keys: AbstractSet[str]) -> None:
         while True:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             with contextlib.suppress(UnavailableError, OSError):
@@ -356,9 +374,11 @@ class LogReplica:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             if self.archive.has_damaged_index:
                 with contextlib.suppress(UnavailableError, OSError):
+                    await copy_pending_records(self._store, self.archive)
                     progress = _rebuild_index(self.archive, self._replay.index.stored_count)
                     while await self.archive.run_in_thread(next, progress, False):
                         pass
+                    await self.archive.run_in_thread(self.archive.delete_pending_ranges)
                     self.archive.has_damaged_index = False
 
     async def _apply_entries(self, encoded_entries: Sequence[bytes]) -> None:

@@ -36,7 +36,7 @@ class SnapshotCodec:
             self._checksums[index] = self._checksums.get(index, 0) - removed + added
             return self._checksums[index]
 
-        return _hash_schema() + msgspec.msgpack.encode(state, enc_hook=encode_value), rows
+        return hash_schema() + msgspec.msgpack.encode(state, enc_hook=encode_value), rows
 
     def decode_state(self, snapshot: Snapshot) -> RunState | None:
         """Return None if a row is damaged, or if a release with other fields wrote the snapshot."""
@@ -51,11 +51,11 @@ class SnapshotCodec:
                 raise ValueError(f"table {index} does not match its checksum")
             return Table(get_args(value_type)[1], rows)
 
-        if not snapshot.data.startswith(_hash_schema()):
+        if not snapshot.data.startswith(hash_schema()):
             return None
         try:
             state = msgspec.msgpack.decode(
-                snapshot.data.removeprefix(_hash_schema()), type=RunState, dec_hook=decode_value
+                snapshot.data.removeprefix(hash_schema()), type=RunState, dec_hook=decode_value
             )
         except msgspec.DecodeError:
             return None
@@ -64,7 +64,7 @@ class SnapshotCodec:
 
 
 @functools.cache
-def _hash_schema() -> bytes:
+def hash_schema() -> bytes:
     """Rows are decoded only when they are used, which would be too late to find that their fields have changed."""
     return hash_bytes(" ".join(_iterate_field_names(RunState)).encode())
 
@@ -78,4 +78,5 @@ def _iterate_field_names(value_type: Any) -> Iterator[str]:
 
 
 def _sum_checksums(rows: Iterable[tuple[object, bytes]]) -> int:
-    return sum(map(zlib.crc32, map(msgspec.msgpack.encode, rows)))
+    """A generator releases the GIL between rows, which map does not."""
+    return sum(zlib.crc32(msgspec.msgpack.encode(row)) for row in rows)

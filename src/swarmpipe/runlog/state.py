@@ -152,6 +152,7 @@ class RunState(msgspec.Struct):
     earlier_configs: list[tuple[int, RunConfig]] = []  # with the step that replaced each
     period_ends: PeriodEnds = msgspec.field(default_factory=PeriodEnds)
     revertible_rate: float | None = None  # the base_learning_rate before the unsaved rollback, unless it was set since
+    stored_states: list[tuple[int, entries.StateStored]] = []  # The last two, each with the latest saved step then.
 
     def __post_init__(self) -> None:
         if not self.data_phases:

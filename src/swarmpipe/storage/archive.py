@@ -3,8 +3,9 @@
 import asyncio
 import math
 import sqlite3
+import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -19,6 +20,9 @@ Result = TypeVar("Result")
 
 THREAD_COUNT = 4
 VERIFY_ENTRY_COUNT = 256  # in each transaction of find_damaged_index
+_PENDING_PREFIX = "pending/"  # of the kind of the index row that stands for a PendingRange
+_PENDING_CONDITION = f"kind GLOB '{_PENDING_PREFIX}*'"
+_INDEX_SIZE = 8  # in bytes, of PendingRange.stop at the start of that row
 _REMEDY = "it is only a cache, so stop its process and move the file away with its -wal file"
 # A damaged header can give a value any type.
 _ENTRIES_QUERY = (
@@ -67,11 +71,26 @@ class Snapshot(NamedTuple):
     tables: dict[int, dict[Any, bytes]]  # The rows of each table, in the order of their insertion.
 
 
+class PendingRange(NamedTuple):
+    """Data of the entries from start to stop that is still only in the store, since install_snapshot skipped them."""
+
+    kind: str
+    start: int
+    stop: int
+    data: bytes  # locates it
+
+
 class DamagedArchiveError(UnavailableError, UserError):
     """A row does not match its hash. A command ends, while a process refuses one request and fetches the row again."""
 
     def __init__(self, path: Path, description: str) -> None:
         super().__init__(f"{path} lacks an intact copy of {description}; {_REMEDY}")
+
+
+class MissingBlobError(DamagedArchiveError):
+    def __init__(self, path: Path, digests: list[bytes]) -> None:
+        super().__init__(path, f"stage record {digests[0].hex()[:16]}")
+        self.digests = digests
 
 
 class Archive:
@@ -129,16 +148,7 @@ class Archive:
     def append_entries(self, start: int, entries: Sequence[bytes]) -> None:
         """Store entries from index start. They may overlap stored entries, but must not differ or leave a gap."""
         with self._database.begin_write() as connection:
-            position = self._read_position(connection, None)
-            if not 0 <= start <= position.entry_count:
-                raise ValueError(f"Cannot append at {start=} to an archive with entry_count={position.entry_count}")
-            stored_entries = list(self._iterate_entries(connection, start, start + len(entries)))
-            for index, (stored_entry, entry) in enumerate(zip(stored_entries, entries, strict=False), start):
-                if stored_entry != entry:
-                    raise DivergedLogError(f"Entry {index} differs from the entry in {self.path}")
-            for entry in entries[len(stored_entries) :]:
-                connection.execute("INSERT INTO entries VALUES (?, ?)", (position.entry_count, entry))
-                _write_digest(connection, position := position.add_entry(entry))
+            self._append_entries(connection, start, entries)
 
     def read_entries(self, start: int, limit: int, max_bytes: float = math.inf) -> list[bytes]:
         """Return at most limit entries from start. The entry that exceeds max_bytes in total is the last."""
@@ -199,10 +209,15 @@ class Archive:
 
     def require_blob(self, digest: bytes) -> bytes:
         """Return a blob that an archived entry names."""
-        if (blob := self.get_blob(digest)) is None:
-            self.missing_digests.add(digest)
-            raise DamagedArchiveError(self.path, f"stage record {digest.hex()[:16]}")
-        return blob
+        return self.require_blobs([digest])[0]
+
+    def require_blobs(self, digests: Sequence[bytes]) -> list[bytes]:
+        """Raises MissingBlobError with all of those that are missing."""
+        blobs = list(map(self.get_blob, digests))
+        if missing := [digest for digest, blob in zip(digests, blobs, strict=True) if blob is None]:
+            self.missing_digests.update(missing)
+            raise MissingBlobError(self.path, missing)
+        return [blob for blob in blobs if blob is not None]
 
     def save_snapshot(
         self,
@@ -216,21 +231,49 @@ class Archive:
 
         If is_incremental, table_rows are the changes since the previous snapshot. Otherwise they replace all rows.
         """
-        row = (entry_count, hash_bytes(data), data)
         with self._database.begin_write() as connection:
-            connection.execute("INSERT OR REPLACE INTO snapshot VALUES (0, ?, ?, ?)", row)
-            for statement in _SNAPSHOT_STATEMENTS:
-                connection.execute(statement)
-            if not is_incremental:
-                connection.execute("DELETE FROM table_rows")
+            _write_snapshot(connection, entry_count, data, is_incremental)
             _insert_index_rows(connection, index_rows)
             deleted_keys = (row[:2] for row in table_rows if not row[2])
             connection.executemany("DELETE FROM table_rows WHERE table_index = ? AND key = ?", deleted_keys)
-            connection.executemany(
-                "INSERT INTO table_rows VALUES (?, ?, ?) "
-                "ON CONFLICT (table_index, key) DO UPDATE SET data = excluded.data",
-                (row for row in table_rows if row[2]),
-            )
+            _insert_table_rows(connection, (row for row in table_rows if row[2]))
+
+    def install_snapshot(self, entries: Sequence[bytes], snapshot: Snapshot, ranges: Sequence[PendingRange]) -> None:
+        """Append entries from index 0, and replace the snapshot and the pending ranges with those after them."""
+        with self._database.begin_write() as connection:
+            self._append_entries(connection, 0, entries)
+            _write_snapshot(connection, snapshot.entry_count, snapshot.data, is_incremental=False)
+            _insert_table_rows(connection, ((i, *row) for i, rows in snapshot.tables.items() for row in rows.items()))
+            connection.execute(f"DELETE FROM index_rows WHERE {_PENDING_CONDITION}")
+            pending_rows = [
+                (_PENDING_PREFIX + kind, start, stop.to_bytes(_INDEX_SIZE) + data) for kind, start, stop, data in ranges
+            ]
+            _insert_index_rows(connection, pending_rows)
+
+    def has_pending_ranges(self) -> bool:
+        with self._database.begin_read() as connection:
+            query = f"SELECT 1 FROM index_rows WHERE {_PENDING_CONDITION} LIMIT 1"
+            return _has_table(connection, "index_rows") and bool(connection.execute(query).fetchone())
+
+    def list_pending_ranges(
+        self, kind: str, start: int = 0, stop: int = sys.maxsize, is_last_only: bool = False
+    ) -> list[PendingRange]:
+        """Return those that could change the result of query_index with the same arguments."""
+        with self._database.begin_read() as connection:
+            return self._list_pending_ranges(connection, kind, start, stop, is_last_only)
+
+    def complete_pending_range(self, item: PendingRange, rows: Sequence[tuple[int, bytes]]) -> None:
+        """Replace item with its index rows."""
+        with self._database.begin_write() as connection:
+            _insert_index_rows(connection, [(item.kind, *row) for row in rows])
+            query = "DELETE FROM index_rows WHERE kind = ? AND entry_index = ?"
+            connection.execute(query, (_PENDING_PREFIX + item.kind, item.start))
+
+    def delete_pending_ranges(self) -> None:
+        """The caller has archived every record, and rebuilt the whole index."""
+        if self.has_pending_ranges():
+            with self._database.begin_write() as connection:
+                connection.execute(f"DELETE FROM index_rows WHERE {_PENDING_CONDITION}")
 
     def replace_index_rows(self, kinds: Sequence[str], start: int, stop: int, rows: Sequence[IndexRow]) -> None:
         """Replace the rows of these kinds for the entries from start to stop."""
@@ -251,17 +294,11 @@ class Archive:
         self, kind: str, start: int, stop: int, is_last_only: bool = False, max_bytes: float = math.inf
     ) -> list[tuple[int, bytes]]:
         """Return (entry_index, data) of the rows from start to stop. The row that exceeds max_bytes is the last."""
-        query = (
-            "SELECT entry_index, digest, CAST(COALESCE(data, '') AS BLOB) FROM index_rows WHERE kind = ? "
-            f"AND entry_index >= ? AND entry_index < ? ORDER BY entry_index {'DESC LIMIT 1' * is_last_only}"
-        )
         rows = []
         with self._database.begin_read() as connection:
-            has_rows = _has_table(connection, "index_rows")
-            for index, digest, data in connection.execute(query, (kind, start, stop)) if has_rows else ():
-                if digest != _hash_index_row(kind, index, data):
-                    self.has_damaged_index = True
-                    raise DamagedArchiveError(self.path, f"the ledger's index at entry {index}")
+            if ranges := self._list_pending_ranges(connection, kind, start, stop, is_last_only):
+                raise DamagedArchiveError(self.path, f"the ledger's index at entry {ranges[0].start}")
+            for index, data in self._iterate_index_rows(connection, kind, start, stop, is_last_only):
                 rows.append((index, data))
                 if (max_bytes := max_bytes - len(data)) < 0:
                     break
@@ -302,6 +339,43 @@ class Archive:
         self._is_closed = True
         self._executor.shutdown(wait=False, cancel_futures=True)
         self._database.close()
+
+    def _append_entries(self, connection: sqlite3.Connection, start: int, entries: Sequence[bytes]) -> None:
+        position = self._read_position(connection, None)
+        if not 0 <= start <= position.entry_count:
+            raise ValueError(f"Cannot append at {start=} to an archive with entry_count={position.entry_count}")
+        stored_entries = list(self._iterate_entries(connection, start, start + len(entries)))
+        for index, (stored_entry, entry) in enumerate(zip(stored_entries, entries, strict=False), start):
+            if stored_entry != entry:
+                raise DivergedLogError(f"Entry {index} differs from the entry in {self.path}")
+        for entry in entries[len(stored_entries) :]:
+            connection.execute("INSERT INTO entries VALUES (?, ?)", (position.entry_count, entry))
+            _write_digest(connection, position := position.add_entry(entry))
+
+    def _iterate_index_rows(
+        self, connection: sqlite3.Connection, kind: str, start: int, stop: int, is_last_only: bool = False
+    ) -> Iterator[tuple[int, bytes]]:
+        query = (
+            "SELECT entry_index, digest, CAST(COALESCE(data, '') AS BLOB) FROM index_rows WHERE kind = ? "
+            f"AND entry_index >= ? AND entry_index < ? ORDER BY entry_index {'DESC LIMIT 1' * is_last_only}"
+        )
+        has_rows = _has_table(connection, "index_rows")
+        for index, digest, data in connection.execute(query, (kind, start, stop)) if has_rows else ():
+            if digest != _hash_index_row(kind, index, data):
+                self.has_damaged_index = True
+                raise DamagedArchiveError(self.path, f"the ledger's index at entry {index}")
+            yield index, data
+
+    def _list_pending_ranges(
+        self, connection: sqlite3.Connection, kind: str, start: int, stop: int, is_last_only: bool
+    ) -> list[PendingRange]:
+        ranges = [
+            PendingRange(kind, index, int.from_bytes(data[:_INDEX_SIZE]), data[_INDEX_SIZE:])
+            for index, data in self._iterate_index_rows(connection, _PENDING_PREFIX + kind, 0, stop, is_last_only)
+        ]
+        if ranges and is_last_only:
+            start = max([start, *(row[0] for row in self._iterate_index_rows(connection, kind, start, stop, True))])
+        return [item for item in ranges if max(start, item.start) < min(stop, item.stop)]
 
     def _count_entries(self, connection: sqlite3.Connection) -> int:
         if self._pin:
@@ -351,6 +425,19 @@ def _read_digest(connection: sqlite3.Connection, entry_count: int) -> bytes:
 
 def _write_digest(connection: sqlite3.Connection, position: LogPosition) -> None:
     connection.execute("INSERT OR REPLACE INTO digests VALUES (? - 1, ?)", position)
+
+
+def _write_snapshot(connection: sqlite3.Connection, entry_count: int, data: bytes, is_incremental: bool) -> None:
+    connection.execute("INSERT OR REPLACE INTO snapshot VALUES (0, ?, ?, ?)", (entry_count, hash_bytes(data), data))
+    for statement in _SNAPSHOT_STATEMENTS:
+        connection.execute(statement)
+    if not is_incremental:
+        connection.execute("DELETE FROM table_rows")
+
+
+def _insert_table_rows(connection: sqlite3.Connection, rows: Iterable[TableRow]) -> None:
+    query = "INSERT INTO table_rows VALUES (?, ?, ?) ON CONFLICT (table_index, key) DO UPDATE SET data = excluded.data"
+    connection.executemany(query, rows)
 
 
 def _insert_index_rows(connection: sqlite3.Connection, rows: Sequence[IndexRow]) -> None:

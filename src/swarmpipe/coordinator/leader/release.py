@@ -101,7 +101,7 @@ async def _add_stage(
     segments, interval = state.stages[stage_index].segments, state.config.membership.snapshot_steps
     keys = await list_stage_keys(store, stage_index)
     files = [file for file in keys if file.step <= inventory.step]
-    committed = await select_committed_files(archive, files)
+    committed = await select_committed_files(store, archive, files)
     usable = {file for file in committed if is_first_part(keys[file][0])}
     new_files = {file for file in usable if not segments or file.step > segments[-1][0]}
     spare_steps = list_spare_steps(sorted(file.step for file in usable if file.kind == "snapshot"), interval)

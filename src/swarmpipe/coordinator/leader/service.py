@@ -19,6 +19,7 @@ from swarmpipe.coordinator.leader.operator_rules import find_conviction_rejectio
 from swarmpipe.coordinator.leader.pins import PinTimers
 from swarmpipe.coordinator.leader.retention_service import RetentionService
 from swarmpipe.coordinator.leader.save_delays import SaveDelays, StoredVerdicts
+from swarmpipe.coordinator.leader.state_service import StateService
 from swarmpipe.coordinator.replicated_log import ReplicatedLog
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, Role
 from swarmpipe.protocol.encoding import encode
@@ -28,6 +29,7 @@ from swarmpipe.replication.retention import is_model_retained
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.divergence import find_divergence
 from swarmpipe.runlog.entries import Proposal
+from swarmpipe.runlog.history_copy import read_with_records
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.messages import (
     AddReferee,
@@ -82,6 +84,7 @@ class LeaderService:
         self._authority = lab.load_authority()
         self._state = state
         self._log = log
+        self._store = store
         self._endpoint = endpoint
         self._statuses = statuses
         self._events = events
@@ -97,6 +100,9 @@ class LeaderService:
         self._verdicts = StoredVerdicts(store, state, self._delays, self._add_flag, self._wakeup.set)
         self.retention = RetentionService(
             store, log.replica.archive, state, lambda propose: self._append(lambda _: propose()), events
+        )
+        self._states = StateService(
+            store, log.replica, state, lambda propose: self._append(lambda _: propose()), events
         )
         endpoint.register(GetReleaseFault, lambda *_: self.retention.fault, ["coordinator"])
         endpoint.register(
@@ -117,6 +123,7 @@ class LeaderService:
         tasks.spawn_service(self._append_proposals())
         tasks.spawn_service(self._verdicts.run())
         tasks.spawn_service(self.retention.run(lambda: self.leader is not None, self._changes))
+        tasks.spawn_service(self._states.run(lambda: self.leader is not None, self._changes))
         await tasks.run()
 
     def list_wait_reasons(self) -> list[str]:
@@ -357,7 +364,7 @@ class LeaderService:
                 fault = find_operator_rejection(self._state, entry, message.is_confirmed)
             else:
                 try:
-                    entry = await archive.run_in_thread(create_rollback, archive, step)
+                    entry = await read_with_records(self._store, archive, create_rollback, step)
                 except UserError as error:
                     fault = str(error)
             if not (fault or await self.retention.is_step_stored(step)):

@@ -83,6 +83,8 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
         case entries.RefereeRemoved():
             state.added_referees = [item for item in state.added_referees if item.node_id != entry.node_id]
             state.removed_referee_ids.add(entry.node_id)
+        case entries.StateStored():
+            state.stored_states = [*state.stored_states[-1:], (state.step, entry)]
         case entries.BackupStarted():
             pins = {key: end_step for key, end_step in backups.pin_end_steps.items() if state.step < end_step}
             backups.pin_end_steps = pins | {entry.backup_id: state.step + PIN_STEPS}

@@ -1,0 +1,137 @@
+"""A restore, a command on a backup and a lab with empty disks start from the stored state."""
+
+import collections
+import contextlib
+import json
+import shutil
+import signal
+
+import pytest
+
+from swarmpipe.runlog import follower, replica, state_writing
+from swarmpipe.runlog.entries import RunRestored
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
+from swarmpipe.runlog.replica import Replay
+from swarmpipe.runlog.state_format import STATE_MANIFEST_PREFIX, STATE_PREFIX
+from swarmpipe.runlog.state_writing import put_state
+from swarmpipe.storage.archive import Archive
+from tests.cli.commands import run_command
+from tests.cli.deployment import Deployment
+from tests.cli.stored_lab import StoredLab, read_state, use_store
+
+EXPORT_OPTIONS = [(), ("--accounts",), ("--from-step=2", "--to-step=3"), ("--hops",), ("--transfers", "--to-step=3")]
+
+
+@pytest.fixture
+def create_lab(tmp_path, dataset):
+    with contextlib.ExitStack() as stack:
+
+        def create(name="run"):
+            (tmp_path / name).mkdir()
+            return StoredLab(tmp_path / name, dataset, stack)
+
+        yield create
+
+
+def store_state(lab):
+    Replay(lab.archive).save_snapshot()
+    lab.append_entry(use_store(lab.coordinators[0], lambda store: put_state(store, lab.archive)))
+    lab.write_stores()
+
+
+def delete_states(location):
+    async def delete_objects(store):
+        for key in await store.list_keys(STATE_PREFIX):
+            await store.delete(key)
+
+    use_store(location, delete_objects)
+
+
+def export_ledger(location):
+    return [run_command("ledger", "export", location, *options) for options in EXPORT_OPTIONS]
+
+
+@pytest.mark.parametrize("has_states", [True, False])
+def test_backup_and_restored_lab_have_the_state_and_the_ledger_of_a_full_replay(create_lab, has_states):
+    lab = create_lab()
+    for step in range(1, 9):
+        lab.save_work()
+        if step == 3:
+            lab.flag_node(103)
+            lab.append_entry(RunRestored(0, b"", is_complete=True))
+        if step % 2:
+            store_state(lab)
+            lab.back_up()
+    lab.back_up()
+    assert len(use_store(lab.backup, lambda store: store.list_keys(STATE_MANIFEST_PREFIX))) == 2
+    if not has_states:
+        delete_states(lab.backup), delete_states(lab.coordinators[0])
+    expected = export_ledger(lab.directory)
+    assert read_state(lab.backup) == lab.state and export_ledger(lab.backup) == expected
+    assert "with every entry" in run_command(*lab.get_restore_command())
+    assert export_ledger(lab.root / "new/coordinator-0") == expected
+
+
+def test_replayed_entries_of_a_restore_and_of_a_command_do_not_grow_with_the_history(create_lab, monkeypatch):
+    counts, begin_entry = collections.defaultdict(list), replica.begin_entry
+    monkeypatch.setattr(replica, "begin_entry", lambda *values: (counts[key].append(values[1]), begin_entry(*values)))
+    for entry_count in (5, 500):
+        key = "setup"
+        (lab := create_lab(str(entry_count))).save_work()
+        for _ in range(entry_count):
+            lab.create_work(100, [1])
+        store_state(lab)
+        lab.save_work()
+        lab.back_up()
+        key = "export", entry_count
+        run_command("ledger", "export", lab.backup)
+        key = "restore", entry_count
+        run_command(*lab.get_restore_command())
+    monkeypatch.undo()
+    assert len(counts["export", 5]) == len(counts["export", 500]) == 6
+    assert len(counts["restore", 5]) == len(counts["restore", 500])
+
+
+def shorten_state_interval():
+    state_writing.STATE_INTERVAL_STEPS = 3
+
+
+def shorten_pages():
+    follower.MAX_PAGE_ENTRY_COUNT = 8
+
+
+def list_events(directory, name):
+    events = map(json.loads, (directory / "events.jsonl").read_text().splitlines())
+    return [event for event in events if event["event"] == name]
+
+
+@pytest.mark.swarm
+def test_lab_that_is_restored_from_a_stored_state_saves_steps_and_keeps_its_payouts(tmp_path, dataset):
+    with Deployment(tmp_path, dataset, settings="step_interval_s = 1\nholding_steps = 2\n") as run:
+        coordinator, backup = run.lab / "coordinator-0", tmp_path / "backup"
+        run.start_command("coordinator-0", "coordinator", coordinator, prepare=shorten_state_interval)
+        run.start_lab("referee")
+        run.start_lab_workers()
+        run.wait_for_status(lambda status: status["step"] >= 6)
+        run_command("ledger", "payout", run.lab, "--budget=1000", "--currency=USD", "--output", tmp_path / "1.csv")
+        state_count = len(list_events(coordinator, "state_stored"))
+        run.wait_until(lambda: len(list_events(coordinator, "state_stored")) >= state_count + 3)
+        exports = [("ledger", "export", run.lab, "--to-step=4", *options) for options in ((), ["--hops"])]
+        expected = [run_command(*command) for command in exports]
+        run_command("admin", "backup", run.lab, "--output-directory", backup)
+        for name in ("coordinator-0", "referee"):
+            run.stop_process(name, signal.SIGKILL)
+
+        run_command("admin", "restore", backup, run.path, "--output-directory", tmp_path / "new", "--yes")
+        shutil.rmtree(run.lab), (tmp_path / "new").rename(run.lab)
+        run.start_command("coordinator-0", "coordinator", coordinator, prepare=shorten_pages)
+        run.start_lab("referee")
+        run.wait_for_steps(3)
+        assert [run_command(*command) for command in exports] == expected
+        run_command("ledger", "payout", run.lab, "--reprint=1", "--output", tmp_path / "reprint.csv")
+        assert (tmp_path / "reprint.csv").read_bytes() == (tmp_path / "1.csv").read_bytes()
+        with contextlib.closing(Archive(coordinator / ARCHIVE_FILE_NAME, read_only=True)) as archive:
+            run.wait_until(lambda: not archive.has_pending_ranges())
+        run_command("check", run.lab)
+        assert not list_events(coordinator, "state_storage_failed")
+        run.check_logs()

@@ -63,6 +63,7 @@ reaching back 19 to 38 days (**projected**).
 Requiring work in every stage, or making the first stage wait, can deadlock: the last stage fills `max_unsaved_updates` and
 stops accepting, and only a save frees it. So the leader refuses only a step that is empty in all stages, and a stage
 discards its empty record when work arrives. Lease quotas were renewed only by saves, and needed a second renewal for this state.
+The one exception follows [the overturn of a whole stage](bugs/0.6-overturned-stage-saves-nothing.md).
 
 ## The end
 

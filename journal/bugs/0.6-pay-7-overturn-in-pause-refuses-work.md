@@ -14,4 +14,4 @@
 
 **Test.** `test_overturned_node_gets_no_work_while_admission_would_refuse_what_depends_on_it` in `tests/coordinator/test_overturn.py`.
 
-**What remains.** If every replica of a stage is flagged after the same step and then overturned, none of their work is admitted and no step is saved, as in 0.6.0 (simulated; `tests/known_bugs/test_overturned_stage.py`). A rollback to the latest step ends that. An automatic step without work would too, but no such step may be saved. Admitting only batches that were leased after the overturn would not, by reading, because refused updates fill every replica's limit first.
+A stage of only such nodes has [its own fix](0.6-overturned-stage-saves-nothing.md).

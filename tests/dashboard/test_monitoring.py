@@ -7,14 +7,18 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import AsyncMock
 
+import pytest
 from aiohttp import test_utils, web
 
 from swarmpipe.dashboard.metrics import render_metrics
-from swarmpipe.dashboard.webhook import REMINDER_INTERVAL_S, AlertNotifier
+from swarmpipe.dashboard.webhook import REMINDER_INTERVAL_S, RESOLVE_DELAY_S, AlertNotifier
+from swarmpipe.protocol.contact import Contact
 from swarmpipe.runlog import entries
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+SILENT_REFEREE = {"referee_silences_s": {Contact(20, "referee", 7450): 3600.0}}
 
 
 def run_promtool(*arguments, text=None):
@@ -95,3 +99,27 @@ def test_rules_fire_for_the_metrics_of_a_stalled_run_only(small_run, tmp_path):
     document = {"rule_files": [str(DEPLOY_DIRECTORY / "prometheus-rules.yml")], "tests": cases}
     (path := tmp_path / "test.yml").write_text(json.dumps(document))
     run_promtool("test", "rules", path)
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_webhook_gets_the_end_of_an_alert_after_a_restart(small_run, tmp_path, monkeypatch, has_restart):
+    monkeypatch.setattr(AlertNotifier, "_post_alerts", post_alerts := AsyncMock(return_value=True))
+    healthy, notifier = small_run.get_status(), AlertNotifier("coordinator 0", print, tmp_path / "incidents.json")
+    small_run.observed = SILENT_REFEREE
+    asyncio.run(notifier.post_changes("url", small_run.get_status(), True, 0.0))
+    if has_restart:
+        notifier = AlertNotifier("coordinator 0", print, tmp_path / "incidents.json")
+    for now in (1.0, 2 * RESOLVE_DELAY_S):
+        asyncio.run(notifier.post_changes("url", healthy, True, now))
+    assert ("url", healthy, "referee") in [call.args for call in post_alerts.call_args_list]
+
+
+@pytest.mark.parametrize(("takeover_time", "post_count"), [(RESOLVE_DELAY_S + 10, 1), (3 * RESOLVE_DELAY_S, 0)])
+def test_next_leader_posts_the_end_of_a_recent_alert(small_run, monkeypatch, takeover_time, post_count):
+    monkeypatch.setattr(AlertNotifier, "_post_alerts", post_alerts := AsyncMock(return_value=True))
+    healthy, notifier = small_run.get_status(), AlertNotifier("coordinator 1", print)
+    small_run.observed = SILENT_REFEREE
+    asyncio.run(notifier.post_changes("url", small_run.get_status(), False, 0.0))
+    for now in range(10, 300, 10):
+        asyncio.run(notifier.post_changes("url", healthy, now >= takeover_time, now))
+    assert [call.args for call in post_alerts.call_args_list] == [("url", healthy, "referee")] * post_count

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.dashboard.series import list_stalls
-from swarmpipe.dashboard.webhook import RESOLVE_DELAY_S, AlertNotifier
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.reports.explanation import list_balance_reasons
 from swarmpipe.runlog import entries
@@ -108,19 +107,6 @@ def test_end_of_a_paused_local_run_is_unknown(run, tmp_path, monkeypatch):
     source = dashboard_source.RemoteStatusSource(Mock(), [], tmp_path)
     source.scenario_times = status.unix_time - 100, status.unix_time + 800
     assert asyncio.run(source.fetch_status()).estimated_end_unix_time is None
-
-
-@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=mark_open("manual-9: posts are in memory"))])
-def test_webhook_gets_the_end_of_an_alert_after_a_restart(run, monkeypatch, has_restart):
-    monkeypatch.setattr(AlertNotifier, "_post_alerts", post_alerts := AsyncMock(return_value=True))
-    healthy, notifier = run.get_status(), AlertNotifier("coordinator 0", print)
-    run.observed = SILENT_REFEREE
-    asyncio.run(notifier.post_changes("url", run.get_status(), True, 0.0))
-    if has_restart:
-        notifier = AlertNotifier("coordinator 0", print)
-    for now in (1.0, 2 * RESOLVE_DELAY_S):
-        asyncio.run(notifier.post_changes("url", healthy, True, now))
-    assert ("url", healthy, "referee") in [call.args for call in post_alerts.call_args_list]
 
 
 @pytest.mark.parametrize(

@@ -1,26 +1,18 @@
 """Open bugs of the operator's commands."""
 
-import asyncio
 import csv
-import json
 import signal
 import time
-from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
 from tuf.api.metadata import Metadata
 
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
-from swarmpipe.operations.client import AdminClient
 from swarmpipe.operations.releases import signing
 from tests.cli.commands import capture_command, run_command
 from tests.cli.deployment import Deployment
-from tests.dashboard.synthetic_run import COORDINATORS, SyntheticRun
 from tests.known_bugs.marks import mark_open
 from tests.volunteer.releases import ReleaseServer
-
-ALERT_TIMEOUT_S = 20
 
 
 @pytest.fixture
@@ -34,17 +26,6 @@ def run(tmp_path):
 
 def has_referee_alert(status):
     return any(alert["kind"] == "referee" for alert in status["alerts"])
-
-
-@pytest.mark.known_bug
-@pytest.mark.swarm
-@mark_open("manual-6: the status keeps the time of every referee that it has polled")
-def test_removal_of_a_referee_ends_its_alert(run):
-    run.stop_process("referee-1", signal.SIGKILL)
-    run.wait_for_status(has_referee_alert)
-    run_command("admin", "remove-referee", run.lab, "--index=1")
-    time.sleep(ALERT_TIMEOUT_S)
-    assert not has_referee_alert(run.get_status())
 
 
 @pytest.mark.known_bug
@@ -83,18 +64,3 @@ def test_withdrawal_succeeds_a_release_that_was_signed_with_a_clock_that_is_ahea
         withdrawal = server.sign_release("1.0")
     versions = [Metadata.from_file(str(path / "timestamp.json")).signed.version for path in (faulty, withdrawal)]
     assert versions[0] < versions[1]
-
-
-@mark_open("t-record-2: `status` prints the first reply")
-def test_status_prefers_a_current_reply_to_that_of_a_coordinator_with_a_failed_disk(tmp_path, monkeypatch):
-    run = SyntheticRun(tmp_path, stage_count=2, replica_count=8)
-    outdated = replace(run.get_status(), is_current=False)
-    run.save_steps(3)
-
-    async def get_status(contact, *_):
-        return outdated if contact == COORDINATORS[0] else run.get_status()
-
-    client = AdminClient(Mock(call=get_status), COORDINATORS)
-    location = Mock(live=Mock(execute=lambda operation: asyncio.run(operation(client))))
-    monkeypatch.setattr("swarmpipe.cli.status.get_run_location", lambda _: location)
-    assert json.loads(run_command("status", "lab:1", "--json"))["step"] == run.log.state.step

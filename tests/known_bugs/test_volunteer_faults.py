@@ -2,15 +2,12 @@
 
 import contextlib
 import shutil
-import subprocess
-import sys
 import time
 from importlib.resources import files
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from swarmpipe.volunteer.autostart import SystemdService
 from tests.dashboard.test_browser import BROWSER_FLAGS
 from tests.known_bugs.marks import mark_open, require_setup
 
@@ -19,14 +16,6 @@ MACHINE = {"node_id": 100, "state": "working", "release": "1.0", "credit": CREDI
 ACCOUNT = {"account": "ada", "public_name": "", "credit": CREDIT, "active_count": 1, "machines": [MACHINE]}
 WORKER = {"state": "working", "activity": "working", "is_running": True, "node_id": 100, "stage_index": 0, "step": 3}
 WORKER |= {"hop_count": 5, "open_audit_count": 0, "month_traffic_bytes": 0, "update_notice": "", "options": {}}
-
-
-@mark_open("t-clients-3: the service's command lacks -I or -P")
-def test_login_service_imports_nothing_from_its_working_directory(tmp_path):
-    (tmp_path / "argparse.py").write_text('open("imported", "w").close()\n')
-    command = [sys.executable, *SystemdService(tmp_path / "worker").arguments, "--help"]
-    subprocess.run(command, cwd=tmp_path, capture_output=True)
-    assert not (tmp_path / "imported").exists()
 
 
 @contextlib.contextmanager

@@ -1,10 +1,13 @@
 """Plants faults at the trust boundary, in the lifecycle and in the progress of a run, for the checker to find."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
 from swarmpipe.checker import real_run
-from swarmpipe.checker.findings import Promise, Rule
+from swarmpipe.checker.findings import Findings, Promise, Rule
+from swarmpipe.checker.lifecycle_rules import LifecycleRules
 from swarmpipe.cli.main import main
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.encoding import pack_ids
@@ -230,6 +233,19 @@ def test_escrow_that_counts_updates_instead_of_hops(run, monkeypatch):
 
     monkeypatch.setattr(real_run, "iterate_hops", release_large_update)
     assert_violation(run, Promise.CREDIT_AND_EXCLUSION, "was released after only 4 later updates")
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_steps_may_be_empty_until_the_work_before_an_overturned_flag_is_stale(is_late):
+    config = mock.Mock(optimizer=mock.Mock(total_steps=0), pipeline=mock.Mock(max_staleness=2))
+    rules = LifecycleRules(mock.Mock(config=config, is_imported=False), findings := Findings())
+    record = mock.Mock(has_work=False)
+    rules.check_entry(entries.StepSaved(0, [], 0, 1, 1, 0.1), [record])
+    rules.check_entry(entries.NodesFlagged([entries.Flag(100, "", b"")]), [])
+    rules.check_entry(entries.FlagOverturned(100), [])
+    for step in range(1, config.pipeline.max_staleness + 2 + is_late):
+        rules.check_entry(entries.StepSaved(step, [], 0, 1, 1, 0.1), [record])
+    assert len(findings.list_violations()) == is_late
 
 
 def test_empty_step(run):

@@ -1,6 +1,7 @@
 import json
 import plistlib
 import shlex
+import subprocess
 import sys
 from types import SimpleNamespace
 
@@ -46,8 +47,8 @@ def test_installed_command_joins_with_the_saved_options(tmp_path, calls_path, mo
     monkeypatch.setattr(join, "run_worker", joins.append)
     command = shlex.split(unit_path.read_text().partition("ExecStart=")[2].partition("\n")[0])
     assert command[:4] == ["/bin/sh", "-c", 'exec "$$@"', "sh"]
-    assert command[4:7] == [sys.executable, "-m", "swarmpipe"]
-    assert capture_command(*command[7:]) == (0, "", "")
+    assert command[4:8] == [sys.executable, "-P", "-m", "swarmpipe"]
+    assert capture_command(*command[8:]) == (0, "", "")
     (arguments,) = joins
     assert (arguments.invite, arguments.hours, arguments.threads, arguments.dedicated) == (INVITE, "22-7", 3, False)
     assert arguments.directory == tmp_path / ".swarmpipe"
@@ -195,3 +196,10 @@ def test_first_restart_after_an_update_keeps_the_cap_of_the_page(tmp_path, start
     save_page_caps(files, {"monthly_traffic_gb": 100.0})
     run_command("join", INVITE, "--monthly-traffic-gb=500")
     assert starts[0].monthly_traffic_gb == 100
+
+
+def test_login_service_imports_nothing_from_its_working_directory(tmp_path):
+    (tmp_path / "argparse.py").write_text('open("imported", "w").close()\n')
+    command = [sys.executable, *autostart.SystemdService(tmp_path / "worker").arguments, "--help"]
+    subprocess.run(command, cwd=tmp_path, capture_output=True)
+    assert not (tmp_path / "imported").exists()

@@ -17,6 +17,9 @@ class LifecycleRules:
         self._next_step = self._skipped_count = 0
         self._requested_step: int | None = None  # of a rollback that is not saved yet
         self._remaining_counts: dict[str, int] = {}  # the training steps that may still be saved, by cause
+        self._max_staleness = creation.config.pipeline.max_staleness  # the highest so far
+        self._flag_steps: dict[int, int] = {}  # by node id
+        self._overturned_step: int | None = None  # the highest step of a flag that was overturned
 
     def check_entry(self, entry: entries.Entry, records: Sequence[StageRecord]) -> None:
         match entry:
@@ -33,6 +36,9 @@ class LifecycleRules:
                 self._next_step = max(self._next_step, entry.next_step)
             case entries.SettingsChanged():
                 self._total_steps = entry.values.get("total_steps", self._total_steps)
+                self._max_staleness = max(self._max_staleness, entry.values.get("max_staleness", 0))
+            case entries.FlagOverturned():
+                self._overturned_step = max(self._overturned_step or 0, self._flag_steps.get(entry.node_id, 0))
             case entries.PauseChanged(is_paused=True):
                 self._remaining_counts.setdefault("a pause", 1)  # the step in progress
             case entries.PauseChanged():
@@ -44,6 +50,7 @@ class LifecycleRules:
                 self._remaining_counts.setdefault("the request to finish", 1)
             case entries.TrainingEnded() | entries.RunFinished():
                 self._remaining_counts["the end of training"] = 0
+        self._flag_steps |= {flag.node_id: self.step for flag in entries.list_flags(entry)}
 
     def _check_step(self, entry: entries.StepSaved, records: Sequence[StageRecord]) -> None:
         step = entry.step
@@ -73,7 +80,11 @@ class LifecycleRules:
     def _check_training_step(self, records: Sequence[StageRecord]) -> None:
         if not all(record.update_root for record in records):
             self._report(f"step {self.step} replaces the weights without a request for a rollback")
-        if not any(record.has_work for record in records):
+        # Work up to the step of an overturned flag is refused, and only steps make it stale.
+        may_be_empty = (
+            self._overturned_step is not None and self.step <= self._overturned_step + self._max_staleness + 1
+        )
+        if not (may_be_empty or any(record.has_work for record in records)):
             self._report(f"step {self.step} has no work")
         if 0 < self._total_steps < self.step - self._skipped_count:
             self._report(f"step {self.step} is saved after total_steps={self._total_steps}")

@@ -18,8 +18,8 @@ def add_commands(subparsers: Subparsers) -> None:
 def run_status(arguments: argparse.Namespace) -> None:
     import msgspec
 
-    from swarmpipe.dashboard.status import GetStatus, RunStatus
     from swarmpipe.dashboard.text import render_status
+    from swarmpipe.operations.live_status import fetch_status
 
     location = get_run_location(arguments)
     if location.live is None:
@@ -31,5 +31,5 @@ def run_status(arguments: argparse.Namespace) -> None:
         reasons = [f"{location.name} is a stored run, not a live one"]
         status = create_status(state, Observations(unix_time=time.time(), pause_reasons=reasons))
     else:
-        status = location.live.execute(lambda client: client.query(GetStatus(), RunStatus))
+        status = location.live.execute(fetch_status)
     print(msgspec.json.encode(status).decode() if arguments.json else render_status(status))

@@ -17,7 +17,7 @@ from swarmpipe.coordinator.process import Coordinator, CoordinatorSettings
 from swarmpipe.coordinator.supervisor_host import SupervisorHost
 from swarmpipe.dashboard.server import PASSWORD_FILE_NAME, serve_dashboard
 from swarmpipe.dashboard.status import MachineCosts
-from swarmpipe.dashboard.webhook import AlertNotifier
+from swarmpipe.dashboard.webhook import INCIDENTS_FILE_NAME, AlertNotifier
 from swarmpipe.operations.etcd_files import forbid_bootstrap, get_client_tls, get_client_url, get_listen_host
 from swarmpipe.operations.fencing import claim_store, fence_predecessors, watch_successors
 from swarmpipe.operations.portal_service import PortalService
@@ -178,7 +178,7 @@ async def _watch_etcd_start(directory: Path) -> None:
 
 
 async def _post_alerts(coordinator: Coordinator, service: OperatorService) -> None:
-    notifier = AlertNotifier(f"coordinator {coordinator.index}", log_line)
+    notifier = AlertNotifier(f"coordinator {coordinator.index}", log_line, coordinator.lab.path / INCIDENTS_FILE_NAME)
     while True:
         await asyncio.sleep(ALERT_POLL_INTERVAL_S)
         if url := service.status.get_lab_settings().alert_webhook:

@@ -94,6 +94,7 @@ class StatusService:
                 self._unpaused_time = time.monotonic()
             contacts = coordinator.lab.description.coordinators
             referees = list_referees(coordinator.lab.description, coordinator.state)
+            self._forget_removed_referees(referees)
             await asyncio.gather(
                 *map(self._poll_referee, referees),
                 self._poll_release(),
@@ -104,6 +105,12 @@ class StatusService:
             for index in range(len(contacts)):
                 self._record_result(index, index in coordinator.list_unlinked_indices())
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _forget_removed_referees(self, referees: list[Contact]) -> None:
+        for contact in self._referee_times.keys() - set(referees):
+            for table in (self._referee_times, self._heldout_errors, self._task_counts):
+                table.pop(contact, None)
+            self._disks.pop(get_referee_name(REFEREE_IDS.index(contact.node_id)), None)
 
     def _record_result(self, key: str | int, has_failed: bool) -> None:
         """A failure outweighs a success, so that a member in a crash loop counts as failed."""

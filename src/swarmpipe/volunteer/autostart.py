@@ -27,7 +27,16 @@ class Service(ABC):
         is_default = self.directory == (Path.home() / ".swarmpipe").resolve()
         suffix = "" if is_default else f"-{hashlib.sha256(os.fsencode(self.directory)).hexdigest()[:8]}"
         self.name = f"swarmpipe-worker{suffix}"
-        self.arguments = ["-m", "swarmpipe", "volunteer", "run", "--directory", str(self.directory)]
+        # Neither imports from the working directory. A build is isolated, and `pip install` may need the user site.
+        self.arguments = [
+            "-I" if sys.flags.isolated else "-P",
+            "-m",
+            "swarmpipe",
+            "volunteer",
+            "run",
+            "--directory",
+            str(self.directory),
+        ]
 
     @abstractmethod
     def install(self) -> str:

@@ -171,7 +171,7 @@ class Leader:
             return None
         records = [record for _, item in sorted(prepared.items()) if (record := item.record)]
         is_training_step = state.step >= 0 and not state.rollback
-        if is_training_step and not any(record.has_work for record in records):
+        if is_training_step and not any(record.has_work for record in records) and not self._awaits_overturned_nodes():
             return None
         blobs = list(map(encode, records))
         interval_s, cutoff_delay_s = self._schedule_cutoff(now, records[0].has_work)
@@ -187,6 +187,17 @@ class Leader:
         last_status = self._statuses.get(config.model.stage_count - 1)
         figures = worker_count, round_trip_s, last_status.training_loss if last_status else 0.0
         return entries.StepSaved(state.next_step, digests, *schedule, *figures, excludes_convicted_nodes=True), blobs
+
+    def _awaits_overturned_nodes(self) -> bool:
+        """Return whether a stage has only replicas whose fresh work admission may refuse. Only steps end that."""
+        state = self.state
+        min_version = max(state.min_version, state.step - state.config.pipeline.max_staleness)
+        overturned_ids = state.ledger.list_overturned_ids(min_version)
+        for status in self._statuses.values():
+            others = [item for item in status.replicas if item.contact.node_id not in overturned_ids]
+            if len(others) < len(status.replicas) and all(item.condition != "working" for item in others):
+                return True
+        return False
 
     def _schedule_cutoff(self, now: float, has_returned_work: bool) -> tuple[float, float]:
         """Return the smoothed step interval, and the delay from a commit at now to the next cutoff.

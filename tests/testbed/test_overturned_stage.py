@@ -1,4 +1,4 @@
-"""Admission refuses an overturned node's passes up to its flag's step, and only a step with work ends that."""
+"""Admission refuses an overturned node's passes up to its flag's step, so a stage of such nodes needs empty steps."""
 
 from unittest import mock
 
@@ -8,10 +8,8 @@ from swarmpipe.coordinator.leader.decisions import Leader
 from swarmpipe.runlog.entries import Flag, FlagOverturned
 from tests.testbed.copy_cases import start_copy_case
 
-NO_ADMISSIBLE_WORK = pytest.mark.xfail(raises=AssertionError, strict=True, reason="no replica's work is admitted")
 
-
-@pytest.mark.parametrize("flag_count", [2, pytest.param(3, marks=NO_ADMISSIBLE_WORK)])
+@pytest.mark.parametrize("flag_count", [2, 3])
 def test_saving_continues_after_the_flags_of_a_whole_stage_are_overturned(tmp_path, flag_count):
     with start_copy_case(tmp_path) as case:
         case.wait_for_steps(2)
@@ -32,3 +30,4 @@ def test_saving_continues_after_the_flags_of_a_whole_stage_are_overturned(tmp_pa
         case.restart_machines(machines)
         case.advance_time(40.0)
     assert case.state.step >= step + 2
+    assert all(stage.worker_count for stage in case.state.stages)

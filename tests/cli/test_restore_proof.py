@@ -37,6 +37,7 @@ from tests.ledger.run_log import open_check
 from tests.store.memory import MemoryStore
 
 URL = "s3://bucket/run"
+LATER_LAB = "A later lab"
 
 
 class FaultyBucket(MemoryStore):
@@ -86,31 +87,37 @@ def set_store(lab, url):
     lab.path.write_text(text.replace("[lab]\n", f'[lab]\nstore = "{url}"\n', 1))
 
 
-def assert_lossy(lab, reason, *options, source=None, name="new"):
+def assert_lossy(lab, reason, *options, source=None, name="new", subject="The old lab"):
     command = lab.get_restore_command(*options, source=source, name=name)
     assert "needs --yes" in (error := get_error(*command)) and reason in error
     output, state = run_command(*command, "--yes"), read_state(lab.root / name)
-    assert "The old lab is not fenced" in output and "with every entry" not in output
+    assert f"{subject} is not fenced" in output and "with every entry" not in output
+    assert (f"The lab of {lab.lab} saves nothing more" in output) == (subject == LATER_LAB)
     assert state.backups.run_id != lab.state.backups.run_id and state.ledger.payouts.has_lost_history
     return state
 
 
 def test_store_that_has_fenced_itself_shows_a_later_lab(lab):
     use_store(lab.coordinators[0], lambda store: write_marker(store, 1 << 45))
-    assert assert_lossy(lab, "shows a later restore").backups.generation > 1 << 45
+    assert assert_lossy(lab, "shows a later restore", subject=LATER_LAB).backups.generation > 1 << 45
 
 
 def test_lab_that_returns_after_a_lossy_restore_of_its_backup_is_not_the_latest(lab):
     unreachable = lab.lab.rename(lab.root / "unreachable")
     run_command(*lab.get_restore_command("--yes", "--authority", unreachable, name="second"))
     shutil.rmtree(lab.root / "second"), unreachable.rename(lab.lab)
-    assert assert_lossy(lab, f"restored to {lab.root / 'second'} since").step == 2
+    assert assert_lossy(lab, f"restored to {lab.root / 'second'} since", subject=LATER_LAB).step == 2
 
 
 def test_authority_of_a_later_lab_shows_that_lab_and_raises_the_generation(lab):
     predecessor = CertificateAuthority.load(lab.coordinators[0] / "authority")
     CertificateAuthority.create("later", predecessor, 1 << 45).save(lab.root / "later")
-    assert assert_lossy(lab, "shows a later restore", "--authority", lab.root / "later").backups.generation > 1 << 45
+    assert (
+        assert_lossy(
+            lab, "shows a later restore", "--authority", lab.root / "later", subject=LATER_LAB
+        ).backups.generation
+        > 1 << 45
+    )
 
 
 def test_successor_with_a_lower_generation_fences_the_returning_lab(lab, monkeypatch):

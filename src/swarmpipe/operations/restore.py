@@ -104,6 +104,7 @@ class _Restore:
         self._consequences: dict[ConsequenceKind, str] = {}  # other than the loss
         self._loss_reason = ""  # why a lab may have acknowledged entries that the archive lacks
         self._fence_error = ""  # why the latest lab may go on saving
+        self._fenced_names: list[str] = []  # of the stores that have taken the marker, and that a lab is proven to use
         self._damage_text = self._loss_text = ""
         self._own_generations: set[int] = set()
 
@@ -264,6 +265,7 @@ class _Restore:
             try:
                 if old is not self._source or self._loss_reason:
                     await old.put_on_quorum(get_marker_key(generation), b"")
+                    self._fenced_names += [old.name] * (not old.doubt)
             except SOURCE_ERRORS as error:
                 if old is self._current_store:
                     self._fence_error = f"{old.name}: {error}"
@@ -330,8 +332,10 @@ class _Restore:
         if self._fence_error:
             is_endorsed = not self._predecessor.describe_doubt(self._search.get_latest_generation())
             limit = ", unless one of its workers moves to the new lab, and that reaches it" * is_endorsed
+            lines += [f"The lab of {name} saves nothing more. Stop its processes." for name in self._fenced_names]
+            subject = "A later lab" if self._fenced_names else "The old lab"
             lines.append(
-                f"The old lab is not fenced ({self._fence_error}). Stop its coordinators for good. If it returns, it "
+                f"{subject} is not fenced ({self._fence_error}). Stop its coordinators for good. If it returns, it "
                 f"can go on saving under its own run id{limit}."
             )
         else:

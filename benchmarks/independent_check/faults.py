@@ -71,11 +71,6 @@ class Faults:
             self.lab.record_event("power_lost", names=names)
             self.sleep_randomly()
 
-    def record_cache_loss(self, name):
-        self.lab.record_event("wiped", name=name)
-        if name in WORKERS:
-            self.lab.checkpoint_loss_times[name] = time.time()
-
     def inject_kills(self):
         with self.lab.kill_processes(self.select_names()):
             self.sleep_randomly()
@@ -101,7 +96,7 @@ class Faults:
         with self.lab.kill_processes(names):
             for name in names:
                 copy_caches(Path("images", name), get_directory(name))
-                self.record_cache_loss(name)
+                self.lab.record_event("wiped", name=name)
         shutil.rmtree("images")
 
     def inject_empty_caches(self):
@@ -109,7 +104,7 @@ class Faults:
         with self.lab.kill_processes(names):
             for name in names:
                 copy_caches(Path("empty"), get_directory(name))
-                self.record_cache_loss(name)
+                self.lab.record_event("wiped", name=name)
 
     def inject_old_disks(self):
         """Whole directories return. The workers lack evidence, and their owners later forfeit those checks."""

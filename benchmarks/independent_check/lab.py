@@ -26,7 +26,6 @@ LAB_MACHINES = COORDINATORS + REFEREES
 ADDRESSES = [f"127.0.0.1:{7400 + 10 * index}" for index in range(6)]  # of LAB_MACHINES, and of the portal
 RUN_KEYS = "step_interval_s = 3\naudit_rate = 0.1\nholding_steps = 40\n"
 RECOVERY_TIMEOUT_S = 150
-CHECK_DELAY_S = 45  # from the loss of a checkpoint to the request of a check that needs it
 LOW_PRIORITY = ["nice", "-n", "5"]  # The workers use all CPU time that the lab and the commands leave.
 
 
@@ -56,7 +55,6 @@ class Lab:
         self.processes, self.stopped_names, self.is_running = {}, set(), True
         self.lock, self.command_lock, self.commands = threading.RLock(), threading.RLock(), set()
         self.forfeiting_names, self.periods, self.origin_time = set(), [], time.time()
-        self.checkpoint_loss_times = {}  # A worker recomputes its updates from its checkpoints, so they are evidence.
 
     def get_python(self):
         return [self.previous_python, "-I"] if self.previous_python else [sys.executable]
@@ -116,11 +114,6 @@ class Lab:
                     self.record_event("exited", name=name, exit_code=process.wait())
                     if process.returncode == 0 or (strategy and process.returncode > 0):
                         return
-                    if (
-                        process.returncode == 1
-                        and time.time() < self.checkpoint_loss_times.get(name, 0) + CHECK_DELAY_S
-                    ):
-                        self.allow_forfeit(name)
                 time.sleep(2 if is_started and process.returncode > 0 else 0.5)
 
         self.record_event("planned", name=name, role=role, host_id=name, strategy=strategy)

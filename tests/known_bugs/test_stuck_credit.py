@@ -6,7 +6,6 @@ import signal
 import pytest
 
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
-from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from tests.cli.commands import run_command
 from tests.cli.deployment import Deployment
 from tests.known_bugs.marks import mark_open, require_setup
@@ -15,7 +14,6 @@ from tests.ledger.run_log import RunLog, close_check, create_restore, open_check
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_held_checks import wait_until_held
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
-from tests.testbed.trust_cases import suspend_checks
 
 
 @mark_open("the default holding_steps assumes steps of step_interval_s, which is only the minimum")
@@ -47,24 +45,6 @@ def test_honest_worker_that_crashes_for_good_is_paid_at_the_finish(tmp_path):
         wait_until_held(case, machine)
         case.finish_run()
     assert case.get_credit(machine).held == 0
-
-
-@pytest.mark.known_bug
-@mark_open("a worker recomputes a contribution only from its own checkpoints")
-def test_worker_without_its_checkpoints_answers_its_open_checks(tmp_path):
-    with start_honest_case(tmp_path, CHECKED_RUN) as case:
-        case.wait_for_steps(2)
-        world, machine, errors = case.world, case.world.workers[0], []
-        machine.handle_crash = lambda error: (errors.append(error), world.kill_machine(machine, is_silent=False))
-        with suspend_checks():
-            case.wait_for_steps(2)
-            world.kill_machine(machine, is_silent=False)
-        shutil.rmtree(get_checkpoint_directory(machine.directory, case.get_node(machine).stage_index))
-        wait_until_held(case, machine)
-        case.wait_for_steps(6)
-        world.start_machine(machine)
-        case.advance_time(40.0)
-    assert (errors, case.state.ledger.get_balance(case.get_node(machine).node_id).has_overdue_check) == ([], False)
 
 
 @pytest.mark.known_bug

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from swarmpipe.protocol.audit_messages import ProxyFetch
 from swarmpipe.protocol.contact import COORDINATORS, WORKERS, Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.referee.checked_steps import CheckedSteps
 from swarmpipe.referee.repair import StageRepair
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.catch_up import VERIFICATION_INTERVAL_S
@@ -51,6 +52,7 @@ class StageCache:
         self._changes = changes
         self._node_id = endpoint.credentials.peer.node_id
         self._budget = JoinerBudget(state, [stage.layout.parameter_count for stage in stages])
+        self._checked_steps = CheckedSteps(state, stages)
         self._fetch_locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by worker id
         endpoint.register(FetchChunks, lambda c, item: self._serve_worker(c.peer.node_id, item), WORKERS, Priority.BULK)
         endpoint.register(
@@ -71,11 +73,16 @@ class StageCache:
 
     async def _serve_worker(self, node_id: int, request: FetchChunks) -> Chunks:
         async with self._fetch_locks.setdefault(node_id, asyncio.Lock()):  # one thread for each worker
-            if refusal := self._budget.find_refusal(node_id, time.monotonic()):
+            if refusal := self._budget.find_refusal(node_id, time.monotonic(), request.is_evidence):
                 raise UnavailableError(refusal)
-            stage = self._stages[self._state.nodes[node_id].stage_index]
-            await stage.wait_for_step(-1)
-            reply = await asyncio.to_thread(lambda: select_chunks(stage.checkpoints.get_blob(request.root), request))
+            if request.is_evidence:
+                blob = await self._checked_steps.open_snapshot(node_id, request.root)
+                reply = await asyncio.to_thread(select_chunks, blob, request)
+            else:
+                stage = self._stages[self._state.nodes[node_id].stage_index]
+                await stage.wait_for_step(-1)
+                get_blob = stage.checkpoints.get_blob
+                reply = await asyncio.to_thread(lambda: select_chunks(get_blob(request.root), request))
             self._budget.charge_node(node_id, sum(map(len, reply.chunks)) + len(reply.digests))
         return reply
 

@@ -28,15 +28,15 @@ class JoinerBudget:
         if now >= self._period_time + state.config.membership.snapshot_steps * state.step_interval_s:
             self._period_time, self._sent_bytes = now, {}
 
-    def find_refusal(self, node_id: int, now: float) -> str:
-        """Return why the node may not download its stage now, or ""."""
+    def find_refusal(self, node_id: int, now: float, is_checked_step: bool = False) -> str:
+        """Return why the node may not download now, or "". Replicas need not have a step of its open checks."""
         state = self._state
         self.record_time(now)
         if node_id not in state.nodes or state.get_rejection(node_id):
             return f"node {node_id} may not work in this run"
         index = state.nodes[node_id].stage_index
         is_stalled = state.imposed_roots or now > self._save_time + STALL_STEP_COUNT * state.step_interval_s
-        if state.stages[index].worker_count >= FEW_REPLICA_COUNT and not is_stalled:
+        if state.stages[index].worker_count >= FEW_REPLICA_COUNT and not (is_stalled or is_checked_step):
             return f"node {node_id} may not download from the lab while {FEW_REPLICA_COUNT} replicas supply its stage"
         if self._sent_bytes.get(node_id, 0) >= (
             max_bytes := BUDGET_BYTES_PER_PARAMETER * self._parameter_counts[index]

@@ -190,6 +190,15 @@ class Auditor:
             self.context.evidence.hold_bundles(self.context.saved_step)
         self._pin_steps()
 
+    def open_checkpoints(self, stage_index: int) -> Checkpoints:
+        """Return those of this stage or a former one. They keep a step for as long as an open check needs it."""
+        for checkpoints in (self._checkpoints, *self._former_checkpoints):
+            if checkpoints.layout.stage_index == stage_index:
+                return checkpoints
+        directory = get_checkpoint_directory(self.context.directory.parent, stage_index)
+        self._former_checkpoints.append(Checkpoints(directory, create_layout(self.context.config, stage_index)))
+        return self._former_checkpoints[-1]
+
     def get_former_blob(self, root: bytes) -> Blob | None:
         """Return a step or an update of a former stage. Blocking."""
         return next(filter(None, (checkpoints.get_blob(root) for checkpoints in self._former_checkpoints)), None)

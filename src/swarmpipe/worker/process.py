@@ -27,7 +27,7 @@ from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, StageView, Welcome
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
-from swarmpipe.replication.checkpoints import find_stored_blob
+from swarmpipe.replication.checkpoints import Checkpoints, find_stored_blob
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -39,6 +39,7 @@ from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
 from swarmpipe.worker.audit.recomputation import Recomputation
+from swarmpipe.worker.audit.step_download import StepDownloader
 from swarmpipe.worker.card_keeper import CardKeeper
 from swarmpipe.worker.contact_discovery import ContactDiscovery
 from swarmpipe.worker.context import ReplicaContext
@@ -207,8 +208,9 @@ class Worker:
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
         self._compute = self.replica_class.compute_class()
         self._evidence = EvidenceStore(settings.evidence_directory)
+        downloader = StepDownloader(settings.directory, self.endpoint, self.session, self._open_checkpoints)
         self._recomputation = Recomputation(
-            settings.directory, self._evidence, self._compute, self.events, self._tasks, self._card
+            settings.directory, self._evidence, self._compute, self.events, self._tasks, self._card, downloader
         )
         if self._card:
             self._card_keeper = CardKeeper(self._card, self._drain_with_error)
@@ -242,6 +244,10 @@ class Worker:
             directory = self.settings.directory
             return await asyncio.to_thread(lambda: select_chunks(find_stored_blob(directory, request.root), request))
         return select_chunks(blob, request)
+
+    def _open_checkpoints(self, stage_index: int) -> Checkpoints:
+        assert self.replica is not None, "a download needs a session, whose Welcome starts a replica"
+        return self.replica.auditor.open_checkpoints(stage_index)
 
     def _record_start_error(self, error: str) -> None:
         self._start_error = error

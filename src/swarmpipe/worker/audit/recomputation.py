@@ -15,9 +15,11 @@ from swarmpipe.model.operations import Operations
 from swarmpipe.optimization.local import encode_local_update
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, hash_bytes
 from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.session_messages import StepSummary
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission, HopRecord, Receipt, UpdateHeader, WeightsManifest, decode_tokens
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import TaskSet
@@ -27,6 +29,7 @@ from swarmpipe.verification.offsets import create_replay_weights
 from swarmpipe.verification.replay import PassInputs, replay_passes
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.audit.evidence_files import Bundle, Recipe
+from swarmpipe.worker.audit.step_download import StepDownloader
 from swarmpipe.worker.compute import ComputeThread, Urgency
 
 JOB_KIND = "recomputation"  # Its jobs take turns with the passes, and do not queue behind the audits of others.
@@ -40,7 +43,7 @@ def _run_slices(slices: Iterator[object]) -> bool:
 
 
 class Recomputation:
-    """It reads only the worker's directory, so it needs no session, and outlasts a move or new settings."""
+    """It outlasts a move or new settings, and needs a session only to download a step that the checkpoints lack."""
 
     def __init__(
         self,
@@ -50,6 +53,7 @@ class Recomputation:
         events: EventLog,
         tasks: TaskSet,
         card: Card | None = None,
+        downloader: StepDownloader | None = None,
     ) -> None:
         self._directory = directory
         self._evidence = evidence
@@ -57,6 +61,8 @@ class Recomputation:
         self._events = events
         self._tasks = tasks
         self._card = card
+        self._downloader = downloader
+        self._download_lock = asyncio.Lock()
         self._running: dict[Bundle, asyncio.Task[None]] = {}
 
     async def restore_tiles(self, root: bytes) -> None:
@@ -72,13 +78,13 @@ class Recomputation:
         try:
             recipe, header = decode(bundle.recipe, Recipe), self._read_header(bundle.key.evidence_id)
             layout = create_layout(recipe.config, header.stage_index)
-            readers = await self._compute.run_beside(JOB_KIND, self._open_steps, layout, recipe)
+            readers = {history[-1].step: await self._open_step(layout, history) for history in recipe.histories}
             async with self._evidence.replay_lock:
                 slices = self._replay_update(bundle, layout, header, readers)
                 while await self._compute.run(Urgency.PASS, JOB_KIND, _run_slices, slices):
                     pass
             self._events.emit("tiles_recomputed", update_id=bundle.key.evidence_id)
-        except (OSError, MemoryError, DeviceError) as error:  # The next request tries again.
+        except (OSError, MemoryError, DeviceError, UnavailableError) as error:  # The next request tries again.
             self._events.emit("recomputation_failed", update_id=bundle.key.evidence_id, reason=str(error))
         except (ProtocolError, FloatingPointError) as error:
             self._events.emit("recomputation_failed", update_id=bundle.key.evidence_id, reason=str(error))
@@ -87,13 +93,23 @@ class Recomputation:
             self._evidence.heap_budget.release_bytes(bundle)
             del self._running[bundle]
 
-    def _open_steps(self, layout: StageLayout, recipe: Recipe) -> dict[int, TileReader]:
-        checkpoints, readers = Checkpoints(get_checkpoint_directory(self._directory, layout.stage_index), layout), {}
-        for history in recipe.histories:
-            if (saved := checkpoints.rebuild_step(history)) is None:
-                raise ProtocolError(f"the files of step {history[-1].step} are missing or unreadable")
-            readers[saved.step] = saved.open_step(saved.step)
-        return readers
+    async def _open_step(self, layout: StageLayout, history: list[StepSummary]) -> TileReader:
+        """Return the last step of history. Raises ProtocolError if neither this disk nor any source has it."""
+
+        def rebuild_step() -> SavedWeights | None:
+            directory = get_checkpoint_directory(self._directory, layout.stage_index)
+            return Checkpoints(directory, layout).rebuild_step(history)
+
+        saved = await self._compute.run_beside(JOB_KIND, rebuild_step)
+        if saved is None and self._downloader:
+            async with self._download_lock:  # The previous holder may have downloaded the same step.
+                saved = await self._compute.run_beside(JOB_KIND, rebuild_step)
+                if saved is None and await self._downloader.download_step(layout, history[-1]):
+                    self._events.emit("checked_step_downloaded", step=history[-1].step)
+                    saved = await self._compute.run_beside(JOB_KIND, rebuild_step)
+        if saved is None:
+            raise ProtocolError(f"the files of step {history[-1].step} are missing or unreadable")
+        return saved.open_step(saved.step)
 
     def _replay_update(
         self, bundle: Bundle, layout: StageLayout, header: UpdateHeader, readers: dict[int, TileReader]

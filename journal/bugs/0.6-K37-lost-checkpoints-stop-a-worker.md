@@ -1,0 +1,22 @@
+# K37: a worker without its checkpoints exited at every start
+
+**Found by** the independent check of 0.6.0, which failed with 951 credits held. Only its expectation was changed then.
+
+**How it showed.** With a check of a contribution open, the worker exited at each start until its owner forfeited the credit.
+
+**Cause.** The tiles of an update are not stored. A later process recomputes them from the saved steps that its passes used, and read those only from its own disk.
+
+**Fix.** It downloads a missing step, verified by the root in its evidence, and keeps it with its checkpoints until the check closes. The sources are the stage's replicas, and a referee through the supervisor.
+Replicas keep only recent steps, so the referee rebuilds the step from the store. It does so only for a step that a logged check of that worker can need, also in a wide stage, and within the worker's usual budget.
+A failed download is repeated at the next attempt of the check. The independent check no longer excuses such an exit.
+
+**Not chosen.** Storing the tiles: that is the largest part of an update's evidence, and would wear every disk for a rare fault.
+
+**Cost.** One snapshot for each missing step. The lab's budget allows two in a snapshot interval, so a check whose steps no replica has can take more than one interval (arithmetic). No message or format changed.
+
+**Test.** `tests/testbed/test_lost_checkpoints.py`.
+
+**What remains.** The worker still exits, with its credit held and compensable, if nobody has what the check needs:
+
+- The store has released the step, because the worker was away for longer than `retained_steps`, and its own checkpoints are gone too.
+- The directory is a copy from before the checked update. Its hop records, offsets and tensors were only in the later copy, since neighbours release theirs within a few steps. No download exists, and [a forger could claim the same](leads-5-older-directory-voids-credit.md).

@@ -1,0 +1,64 @@
+"""Downloads a saved step that an open check needs, and that this worker's checkpoints lack."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from swarmpipe.model.layout import StageLayout
+from swarmpipe.protocol.contact import REFEREE_IDS
+from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
+from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
+from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
+from swarmpipe.replication.download import BASE_TIMEOUT_S, Source, create_sources
+from swarmpipe.replication.snapshot_download import SnapshotDownload
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.storage.files import delete_file
+from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.worker.session import Session
+
+
+class StepDownloader:
+    """The sources are the stage's replicas and the supervisor, which forwards each request to a referee."""
+
+    def __init__(
+        self, directory: Path, endpoint: Endpoint, session: Session, open_checkpoints: Callable[[int], Checkpoints]
+    ) -> None:
+        """open_checkpoints returns the current replica's Checkpoints of a stage index."""
+        self._directory = directory
+        self._endpoint = endpoint
+        self._session = session
+        self._open_checkpoints = open_checkpoints
+
+    async def download_step(self, layout: StageLayout, summary: StepSummary) -> bool:
+        """Store the step as a snapshot. Return False if the lab has released it and no replica supplies it.
+
+        Raises UnavailableError or OSError if a later call can succeed. Calls must not overlap.
+        """
+        contacts = (await self._session.call(GetSources(layout.stage_index), Sources)).contacts
+        if (supervisor := self._session.supervisor) is None:
+            raise UnavailableError("no_supervisor")
+        is_released = False
+
+        async def request_chunks(request: FetchChunks, timeout_s: float) -> Chunks:
+            nonlocal is_released
+            reply = await self._session.call(replace(request, is_evidence=True), Chunks, max(timeout_s, BASE_TIMEOUT_S))
+            is_released = not (reply.chunks or reply.digests)
+            return reply
+
+        sources = create_sources([contact for contact in contacts if contact.node_id not in REFEREE_IDS])
+        sources.insert(0, Source(supervisor, request_chunks))
+        path = get_checkpoint_directory(self._directory, layout.stage_index) / f"check-{summary.weights_root.hex()}"
+        try:
+            snapshot = await SnapshotDownload(
+                self._endpoint, sources, layout, summary.weights_root, path
+            ).fetch_snapshot()
+        except UnavailableError:
+            if not is_released:
+                raise
+            delete_file(path)
+            return False
+        await asyncio.to_thread(self._open_checkpoints(layout.stage_index).put_candidate, summary.step, snapshot)
+        delete_file(path)
+        return True

@@ -1,0 +1,73 @@
+"""A worker without its checkpoints downloads the steps from which it recomputes a checked contribution."""
+
+import asyncio
+import shutil
+from unittest import mock
+
+import pytest
+
+from swarmpipe.protocol.session_messages import StepSummary
+from swarmpipe.referee.checked_steps import CheckedSteps
+from swarmpipe.referee.stages import StageCopy
+from swarmpipe.replication import joiner_budget
+from swarmpipe.replication.checkpoints import get_checkpoint_directory
+from swarmpipe.replication.stored_steps import MissingStepError
+from swarmpipe.runtime.errors import UnavailableError
+from tests.ledger.run_log import RunLog, open_check
+from tests.testbed.honest_cases import start_honest_case
+from tests.testbed.test_audit_route_cases import record_exits, wait_for_results
+from tests.testbed.test_held_checks import wait_until_held
+from tests.testbed.test_honest_pay_cases import CHECKED_RUN
+from tests.testbed.trust_cases import suspend_checks
+
+
+def test_worker_without_its_checkpoints_answers_its_open_checks(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        case.wait_for_steps(2)
+        world, machine, errors = case.world, case.world.workers[0], []
+        machine.handle_crash = lambda error: (errors.append(error), world.kill_machine(machine, is_silent=False))
+        with suspend_checks():
+            case.wait_for_steps(2)
+            world.kill_machine(machine, is_silent=False)
+        shutil.rmtree(get_checkpoint_directory(machine.directory, case.get_node(machine).stage_index))
+        wait_until_held(case, machine)
+        case.wait_for_steps(6)
+        world.start_machine(machine)
+        case.advance_time(40.0)
+    assert (errors, case.state.ledger.get_balance(case.get_node(machine).node_id).has_overdue_check) == ([], False)
+
+
+@pytest.mark.parametrize("is_retained", [True, False])
+def test_lab_supplies_a_step_that_no_replica_has_unless_it_has_released_it(tmp_path, monkeypatch, is_retained):
+    with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}) as case:
+        case.wait_for_steps(2)
+        errors = record_exits(case, machine := case.world.workers[0])
+        with suspend_checks():
+            case.wait_for_steps(2)
+            case.world.kill_machine(machine, is_silent=False)
+        shutil.rmtree(get_checkpoint_directory(machine.directory, case.get_node(machine).stage_index))
+        wait_until_held(case, machine)
+        case.wait_for_steps(10)
+        monkeypatch.setattr(joiner_budget, "FEW_REPLICA_COUNT", 0)  # As in a wide stage, the lab refuses joiners.
+        case.world.start_machine(machine)
+        if is_retained:
+            wait_for_results(case, machine)
+        else:
+            monkeypatch.setattr(StageCopy, "load_step", mock.AsyncMock(side_effect=MissingStepError("released")))
+            case.wait_until(lambda: errors, lambda: "the exit", 90.0)
+    assert bool(case.list_events("checked_step_downloaded")) == is_retained and case.list_losses() == []
+    assert ["--forfeit-audits" in error for error in errors] == [True] * (not is_retained)
+    assert not list(machine.directory.glob("stage-*/checkpoints/check-*"))
+
+
+def test_referee_rebuilds_only_the_steps_that_a_check_of_the_requester_can_need(tmp_path):
+    log = RunLog(tmp_path, list("ab"))
+    log.record_checks(open_check(100, 1))
+    summary = StepSummary(0, 0.0, b"", root := bytes(32))
+    stage = mock.AsyncMock(**{"read_summaries.return_value": [summary], "load_step.return_value": mock.Mock()})
+    open_snapshot = CheckedSteps(log.state, [stage]).open_snapshot
+    assert asyncio.run(open_snapshot(100, root))
+    for arguments in ((101, root), (100, b"x" * 32)):
+        with pytest.raises(UnavailableError, match="no open check"):
+            asyncio.run(open_snapshot(*arguments))
+    stage.load_step.assert_awaited_once_with(0)

@@ -6,7 +6,6 @@
 
 **Cause.** The default `holding_steps` is 72 hours divided by `step_interval_s`, which is only the minimum interval.
 
-**Open.** `init` cannot know the actual interval, and a smaller default would release a fast run's credit early. A fix
-needs a ledger rule that counts time, which was not attempted. An operator can set `holding_steps` from the interval that `plan` gives.
+**Fix.** [The period now counts training time](0.6-K42-holding-period-counts-steps.md).
 
-**Test.** None.
+**Test.** `tests/ledger/test_holding_period.py`.

@@ -10,19 +10,10 @@ from tests.cli.commands import run_command
 from tests.cli.deployment import Deployment
 from tests.known_bugs.marks import mark_open, require_setup
 from tests.ledger.paying_lab import PayingLab
-from tests.ledger.run_log import RunLog, close_check, create_restore, open_check
+from tests.ledger.run_log import close_check, create_restore, open_check
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_held_checks import wait_until_held
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
-
-
-@mark_open("the default holding_steps assumes steps of step_interval_s, which is only the minimum")
-def test_credit_of_a_stopped_worker_is_final_after_72_hours_of_slow_steps(tmp_path):
-    log = RunLog(tmp_path, list("abcdef"), step_interval_s=43_200)  # It saves one step a day.
-    log.save_step(log.create_work(100, [2]))
-    for _ in range(4):
-        log.save_step()
-    assert log.get_amounts(100) == (2, 0, 0)
 
 
 @mark_open("t-operator-6: an escrow has one group of detached lots and checks")

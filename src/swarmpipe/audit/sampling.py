@@ -148,7 +148,7 @@ class Sampler:
         """The result is exact only above min_rate."""
         stage, state = self._stage, self._stage.state
         hop_credit = stage.state.get_hop_price(stage.stage_index) / PRICE_SCALE
-        stake: float = get_stake(state.config, state.ledger.get_balance(node_id), state.step)
+        stake: float = get_stake(state.config, state.ledger.get_balance(node_id), state.step, state.training_s)
         if get_deterrent_rate(stake, hop_count * hop_credit) > min_rate:
             stake += max(0, self._count_unsaved_hops(node_id) - is_admitted * hop_count) * hop_credit
         return get_deterrent_rate(stake, hop_count * hop_credit)

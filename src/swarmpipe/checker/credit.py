@@ -28,6 +28,7 @@ PAID_SHARE = 0.5
 FULL_PRICE_RATIO = 0.9  # Of the median share among the paid contributions.
 MAX_PRICE_SPREAD = 1.5  # between stages, of the price of one product; the last stage recomputes nothing
 FOLD_INTERVAL = 250_000  # In saved updates, of 200 bytes each.
+MAX_STEP_INTERVAL_COUNT = 3  # The rest of a longer time between two steps is no training time.
 RETAINED_CHECK_COUNT = 64  # Of an active node's closed checks, whose events a new supervisor may repeat.
 
 # Consecutive rows that differ only in their batch are verified together.
@@ -43,6 +44,7 @@ class SavedWork(msgspec.Struct, gc=False):
     checksum: int
     credit: int
     total_credit: int  # of its node's updates up to this one
+    training_s: float  # at step
 
 
 class NodeHistory(msgspec.Struct, array_like=True):
@@ -59,6 +61,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     hop_amount: int = 0
     audit_amount: int = 0
     flag_step: int | None = None
+    flag_training_s: float = 0.0  # at the parent of flag_step
     forfeit_step: float = -1
     compensation_step: float = -1
     forfeited_sequence: int = -1
@@ -117,6 +120,8 @@ class CreditRules:
         self._host_ids = host_ids
         self._findings = findings
         self._step = -1
+        self._last_saved: entries.StepSaved | None = None
+        self._training_s = self._parent_training_s = 0.0  # at the latest step, and at the one before it
         self._is_settled = False
         self._position = LogPosition(run.config, findings)
         self._nodes = NodeHistories()
@@ -133,6 +138,7 @@ class CreditRules:
         match entry:
             case entries.StepSaved():
                 self._step = entry.step
+                self._add_training_time(entry)
                 if entry.step > self._imported_step:
                     self._check_prices(records)
                     for record in records:
@@ -180,6 +186,7 @@ class CreditRules:
             node.waived_sequences, node.disputed_ids = set(node.list_open_sequences()) - node.disputed_sequences, set()
             node.unpaid_ids = set(node.open_steps if flag.check_id else ())
             node.flag_step, node.open_steps, node.imported_held_credit = self._step, {}, 0
+            node.flag_training_s = self._parent_training_s
             if not flag.evidence_id:
                 self._report(f"the flag of node {flag.node_id} names no evidence")
 
@@ -250,6 +257,11 @@ class CreditRules:
                 self._report(f"node {node_id} has pending={row.pending} after its flag or the finish")
         self._payouts.check_totals(rows.values())
         return list(rows.values())
+
+    def _add_training_time(self, entry: entries.StepSaved) -> None:
+        elapsed_s = entry.unix_time - (self._last_saved or entry).unix_time
+        self._last_saved, self._parent_training_s = entry, self._training_s
+        self._training_s += min(max(0.0, elapsed_s), MAX_STEP_INTERVAL_COUNT * entry.step_interval_s)
 
     def _may_have_state(self, node: NodeHistory, sequence: int, state: Literal["final", "void"]) -> bool:
         return not self._find_row_fault(HopRow(0, 0, 0, 0, 0, state, "sampled", sequence), node)
@@ -368,6 +380,7 @@ class CreditRules:
                     checksum,
                     total - previous_total,
                     total,
+                    self._training_s,
                 )
 
     def _find_row_fault(self, row: HopRow, node: NodeHistory) -> str:
@@ -398,10 +411,13 @@ class CreditRules:
         rate = max(self._position.list_audit_rates(work.step))  # A lot that has matured stays so at a lower rate.
         later_count = node.folded_count + len(node.updates) - 1 - work.position
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
+        held_s = (self._parent_training_s if node.flag_step is None else node.flag_training_s) - work.training_s
+        settings = self._config.verification
+        is_holding = held_steps < settings.holding_steps and held_s < (settings.holding_s or math.inf)
         later_credit = math.ceil((node.hop_amount + node.audit_amount) / PRICE_SCALE) - work.total_credit
         is_replaced = later_credit * rate >= 2 * work.credit
-        if rate and is_replaced and held_steps < self._config.verification.holding_steps:
+        if rate and is_replaced and is_holding:
             return "" if sequence <= max(node.passed_sequences, default=-1) else "has no later update that passed"
-        if rate and not is_replaced and held_steps < self._config.verification.holding_steps:
+        if rate and not is_replaced and is_holding:
             return f"was released after only {later_count} later updates and {held_steps} steps"
         return ""

@@ -64,7 +64,9 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
         config = RunConfig({**base_values, **values})
         bits = get_default_bits(config)
         bits["noise_gradient_gain"] = get_default_noise_gain(RunConfig({**base_values, **bits, **values}))
-        preset["holding_steps"] = math.ceil(HOLDING_S / config.optimizer.step_interval_s)
+        holding_s = config.verification.holding_s or HOLDING_S
+        preset["holding_steps"] = math.ceil(holding_s / config.optimizer.step_interval_s)
+        preset["holding_s"] = None if "holding_steps" in values else holding_s
         return RunConfig({**bits, **preset, **compute_default_rates(config), **values})
     except msgspec.ValidationError as error:
         raise UserError(f"invalid run configuration: {error}") from error

@@ -28,6 +28,7 @@ DERIVED_KEYS = (
     "offset_bits",
     "published_bits",
     "holding_steps",
+    "holding_s",
 )
 KEY_DESCRIPTIONS = {
     "Model": {
@@ -122,6 +123,7 @@ KEY_DESCRIPTIONS = {
         "probe_rate": "Share of microbatches that carry held-out data to score paths.",
         "heldout_token_count": "Tokens of each dataset in the held-out loss. The default follows the model's size.",
         "holding_steps": "Steps after a node's last work until its pending credit becomes final.",
+        "holding_s": "Seconds of training after which it is final in any case. 72 hours, unless holding_steps is set.",
     },
 }
 

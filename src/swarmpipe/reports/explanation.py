@@ -1,12 +1,13 @@
 """The history of a balance: the log entries that changed it, and why its credit is not final."""
 
+import math
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
 from swarmpipe.ledger.transfers import Totals
 from swarmpipe.reports.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.reports.statements import NO_TOTALS, Period, Statements
-from swarmpipe.reports.step_times import estimate_step_time
+from swarmpipe.reports.step_times import estimate_step_s, estimate_step_time
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_time
@@ -85,6 +86,10 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
         lines.append(_describe_hold(state, node_id))
     elif credit.pending > credit.held:
         final_step = balance.last_work_step + state.config.verification.holding_steps
+        if holding_s := state.config.verification.holding_s:
+            remaining_s = max(0.0, balance.last_work_s + holding_s - state.training_s)
+            step_s = max(estimate_step_s(state), state.config.optimizer.step_interval_s)
+            final_step = min(final_step, state.step + math.ceil(remaining_s / step_s) + 1)
         if total_steps := state.config.optimizer.total_steps:
             final_step = min(final_step, max(state.step, total_steps + state.skipped_step_count))
         lines.append(

@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import math
 import statistics
 from collections.abc import Iterable, Iterator, MutableMapping, Sequence
 from typing import TypeVar
@@ -106,6 +107,7 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     postponed_checks: dict[bytes, CheckOpened] = {}  # By check id.
     raised_rate_step: int = -2  # The highest AuditRateRaised.last_step.
     unpaid_check_ids: list[bytes] = []  # The latest flag has closed these checks. A pass still pays their auditors.
+    last_work_s: float = 0.0  # Ledger.training_s at last_work_step
 
     @property
     def stake(self) -> int:
@@ -161,9 +163,15 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         self.notices = [*self.notices[1 - MAX_NOTICE_COUNT :], Notice(step, reason, target, credit)]
 
 
-def get_stake(config: RunConfig, balance: Balance, step: int) -> int:
+def has_holding_ended(config: RunConfig, balance: Balance, step: int, parent_training_s: float) -> bool:
+    """The training time is that of the parent of step, so a supervisor knows the result before step is saved."""
+    holding_steps, holding_s = config.verification.holding_steps, config.verification.holding_s or math.inf
+    return step - balance.last_work_step >= holding_steps or parent_training_s - balance.last_work_s >= holding_s
+
+
+def get_stake(config: RunConfig, balance: Balance, step: int, training_s: float) -> int:
     """Return the escrow that a sample after step holds. The holding period must outlast the record of that sample."""
-    return balance.stake if step + 1 - balance.last_work_step < config.verification.holding_steps else 0
+    return 0 if has_holding_ended(config, balance, step + 1, training_s) else balance.stake
 
 
 class Ledger(msgspec.Struct):
@@ -185,6 +193,8 @@ class Ledger(msgspec.Struct):
     first_dependent_steps: Table[int, int] = msgspec.field(default_factory=Table)
     # By node id, the step of its latest overturned flag. Its work up to that version is neither saved nor checked.
     overturned_steps: dict[int, int] = {}
+    training_s: float = 0.0  # RunState.training_s at the latest step
+    parent_training_s: float = 0.0  # and at the step before it
     # The next three describe the latest entry.
     entry_transfers: list[Transfer] = []
     entry_passes: list[tuple[int, int]] = []  # the node id and sequence of each update that passed
@@ -222,6 +232,10 @@ class Ledger(msgspec.Struct):
         self.payouts.record_loss(entry_index)
         for node_id in sorted(self.audited_ids):
             self._open_balance(node_id).escrow.detach_holds()
+
+    def record_training_time(self, training_s: float) -> None:
+        """Call it before each apply_step."""
+        self.parent_training_s, self.training_s = self.training_s, training_s
 
     def apply_step(self, step: int, records: Sequence[StageRecord]) -> None:
         for record in records:
@@ -295,20 +309,19 @@ class Ledger(msgspec.Struct):
 
     def list_due_ids(self, config: RunConfig, step: int, is_finished: bool) -> list[int]:
         """Return the nodes for the next release_credit: those that changed, or whose holding period has ended."""
-        min_step = step - config.verification.holding_steps
         stopped_ids = itertools.takewhile(
-            lambda node_id: is_finished or self.balances[node_id].last_work_step <= min_step, self.holding_ids
+            lambda key: is_finished or has_holding_ended(config, self.balances[key], step, self.parent_training_s),
+            self.holding_ids,
         )
         return list(self.changed_ids.union(stopped_ids))
 
     def release_credit(self, config: RunConfig, step: int, is_finished: bool, node_ids: Iterable[int]) -> None:
         """During training, call it only for a step, whose records have the checks that were drawn for the stakes."""
-        audit_rate, holding_steps = config.verification.audit_rate, config.verification.holding_steps
-        min_step = step - config.revertible_step_count
+        audit_rate, min_step = config.verification.audit_rate, step - config.revertible_step_count
         for node_id in node_ids:
             balance = self._open_balance(node_id)
             self.changed_ids.discard(node_id)
-            if has_stopped := is_finished or step - balance.last_work_step >= holding_steps:
+            if has_stopped := is_finished or has_holding_ended(config, balance, step, self.parent_training_s):
                 self.holding_ids.pop(node_id, None)
             if transfers := balance.escrow.release_credit(audit_rate, has_stopped):
                 self._apply_transfers(step, balance, transfers)
@@ -388,7 +401,7 @@ class Ledger(msgspec.Struct):
 
     def _restart_holding(self, step: int, node_id: int) -> Balance:
         balance = self._open_balance(node_id)
-        balance.last_work_step = step
+        balance.last_work_step, balance.last_work_s = step, self.training_s
         self.holding_ids[node_id] = self.holding_ids.pop(node_id, None)
         return balance
 

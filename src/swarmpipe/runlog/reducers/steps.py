@@ -71,6 +71,7 @@ def _apply_step(state: RunState, entry: entries.StepSaved, records: Sequence[Sta
     )
     min_flag_step = entry.step - state.flag_lifetime_steps
     state.recent_flag_steps = {n: step for n, step in state.recent_flag_steps.items() if step >= min_flag_step}
+    state.ledger.record_training_time(state.training_s)
     state.ledger.apply_step(entry.step, records)
     if state.pending_values:
         _apply_pending_values(state)

@@ -10,7 +10,7 @@ from typing import Any
 
 from swarmpipe.optimization import outer
 from swarmpipe.optimization.sketches import Projection
-from swarmpipe.verification import round_rules, sum_proofs
+from swarmpipe.verification import sum_proofs
 from swarmpipe.worker.averaging import averager
 
 KEY_BYTES = 1024  # of a payload, which identify it
@@ -41,7 +41,6 @@ def memoize_computations(time_scale: float) -> None:
         return len(payload), bytes(payload[:KEY_BYTES])
 
     memoize(averager, "encode_contribution", lambda _, tile, payloads, *others: (id(payloads[0]), *others[1:]))
-    memoize(round_rules, "parse_contribution", get_payload_key)
     memoize(outer, "decode_contribution", get_payload_key)
     memoize(sum_proofs, "decode_contribution", get_payload_key)
     memoize(Projection, "compute_sketch", lambda projection, values: (id(projection), id(values)))

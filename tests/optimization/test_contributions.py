@@ -7,7 +7,7 @@ from blake3 import blake3
 
 from swarmpipe.compression.factors import decode_factor, encode_factor, find_principal_axes
 from swarmpipe.compression.norms import measure_rms
-from swarmpipe.compression.tiles import encode_tile, get_tile_size
+from swarmpipe.compression.tiles import INVALID_SCALE_MESSAGE, encode_tile, get_tile_size
 from swarmpipe.config.defaults import create_config
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
@@ -22,6 +22,7 @@ from swarmpipe.optimization.contribution_format import (
     get_size_ratio,
     get_tile_contribution_size,
     parse_contribution,
+    validate_contribution_payload,
 )
 from swarmpipe.optimization.contributions import (
     decode_contribution,
@@ -189,3 +190,33 @@ def test_bits_of_the_tiles_of_20b_fill_the_requested_size(mean_bit_ratio):
     size_ratio = get_size_ratio(mean_bit_ratio)
     assert size_ratio - 0.02 < size / get_contribution_size(layout) <= size_ratio
     assert get_mean_bit_ratio(size_ratio) == pytest.approx(mean_bit_ratio)
+
+
+@pytest.mark.parametrize("kind", ["block", "gain"])
+def test_validation_accepts_exactly_the_contributions_that_parse(kind):
+    config, generator = create_config(SETTINGS | {"norm_gains": True}), np.random.default_rng(0)
+    tile = next(tile for tile in create_layout(config, 1).tiles if tile.kind == kind)
+    values = generator.standard_normal((tile.row_count, tile.column_count), np.float32)
+    payloads = []
+    for bit_ratio in BIT_RATIOS:
+        payload, code_size = (
+            quantize_contribution(config, tile, values, bit_ratio),
+            get_code_size(config, tile, bit_ratio),
+        )
+        payloads += [payload, payload[:-1], payload + b"0"]
+        # These offsets are the first and the last scale and the first codes, of the rows and of any factor.
+        for offset in (start + 4 * row for start in (0, code_size) for row in (0, tile.row_count - 1, tile.row_count)):
+            for value in (np.nan, -np.inf, 2.0**61, 2.0**60, -2, 1):
+                payloads.append(payload[:offset] + np.float32(value).tobytes() + payload[offset + 4 :])
+
+    def list_errors(function):
+        for payload in payloads:
+            try:
+                function(config, tile, payload)
+                yield ""
+            except ProtocolError as error:
+                yield str(error)
+
+    expected_errors = list(list_errors(parse_contribution))
+    assert {"", INVALID_SCALE_MESSAGE} < set(expected_errors)
+    assert list(list_errors(validate_contribution_payload)) == expected_errors

@@ -26,12 +26,20 @@ def encode_components(values: Floats, bits: float) -> bytes:
     return bytes(payload)
 
 
-def decode_components(payload: Payload, row_count: int, column_count: int, bits: float) -> Floats:
-    """Raises ProtocolError if payload has the wrong size, or a scale that is non-finite or above 2**60."""
+def validate_components(payload: Payload, row_count: int, column_count: int, bits: float) -> None:
+    """Raise ProtocolError if payload has the wrong size, or a scale that is non-finite or above 2**60.
+
+    Any codes can be decoded, so they are not read.
+    """
     if len(payload) != (expected_size := get_components_size(row_count, column_count, bits)):
         raise ProtocolError(f"components payload has size={len(payload)}; expected {expected_size}")
     if not np.abs(np.frombuffer(payload, "<f4", row_count)).max() <= 2**60:
         raise ProtocolError(INVALID_SCALE_MESSAGE)
+
+
+def decode_components(payload: Payload, row_count: int, column_count: int, bits: float) -> Floats:
+    """Raises ProtocolError like validate_components."""
+    validate_components(payload, row_count, column_count, bits)
     values = np.empty((row_count, column_count), np.float32)
     get_kernels().decode_components(values, payload)
     return values

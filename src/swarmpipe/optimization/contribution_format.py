@@ -7,7 +7,12 @@ its bits; journal/thin-uplinks.md.
 import math
 from collections.abc import Iterable
 
-from swarmpipe.compression.components import MIN_COMPONENT_BITS, decode_components, get_components_size
+from swarmpipe.compression.components import (
+    MIN_COMPONENT_BITS,
+    decode_components,
+    get_components_size,
+    validate_components,
+)
 from swarmpipe.compression.factors import decode_factor, get_factor_size
 from swarmpipe.compression.tiles import MIN_TILE_BITS, decode_tile, get_tile_size
 from swarmpipe.config.run import RunConfig
@@ -82,9 +87,23 @@ def find_bit_ratio(config: RunConfig, tile: Tile, payload_size: int) -> float:
 
 def parse_contribution(config: RunConfig, tile: Tile, payload: Payload) -> tuple[Floats, Floats | None]:
     """Return the decoded rows and any factor. Raises ProtocolError if payload is malformed."""
+    codes, bits, factor = _split_contribution(config, tile, payload)
+    decode_rows = decode_tile if factor is None else decode_components
+    return decode_rows(codes, tile.row_count, tile.column_count, bits), factor
+
+
+def validate_contribution_payload(config: RunConfig, tile: Tile, payload: Payload) -> None:
+    """Raise what parse_contribution would, without entropy decoding, which takes 2 to 5 ms for a tile of 20b."""
+    codes, bits, factor = _split_contribution(config, tile, payload)
+    validate_rows = decode_tile if factor is None else validate_components
+    validate_rows(codes, tile.row_count, tile.column_count, bits)
+
+
+def _split_contribution(config: RunConfig, tile: Tile, payload: Payload) -> tuple[Payload, float, Floats | None]:
+    """Return the codes of the rows, their bits, and any decoded factor."""
     bit_ratio = find_bit_ratio(config, tile, len(payload))
-    shape, bits = (tile.row_count, tile.column_count), get_contribution_bits(config, tile, bit_ratio)
+    bits = get_contribution_bits(config, tile, bit_ratio)
     if not is_whitened(config, tile):
-        return decode_tile(payload, *shape, bits), None
+        return payload, bits, None
     view, code_size = memoryview(payload), get_code_size(config, tile, bit_ratio)
-    return decode_components(view[:code_size], *shape, bits), decode_factor(view[code_size:], tile.row_count)
+    return view[:code_size], bits, decode_factor(view[code_size:], tile.row_count)

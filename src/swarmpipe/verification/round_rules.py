@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
-from swarmpipe.optimization.contribution_format import parse_contribution
+from swarmpipe.optimization.contribution_format import validate_contribution_payload
 from swarmpipe.protocol.blobs import DIGEST_SIZE, hash_bytes
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.signing import Signed
@@ -54,7 +54,7 @@ def validate_contribution(
             f"the contribution of node {item.statement.signer_id} to tile {tile.index} "
             "does not match the admission plan"
         )
-    parse_contribution(config, tile, item.payload)
+    validate_contribution_payload(config, tile, item.payload)
 
 
 def validate_aggregate(statement: AggregateStatement, admitted_ids: Collection[int]) -> None:

@@ -65,7 +65,7 @@ class Benchmark:
         self.context = SimpleNamespace(
             config=self.config,
             layout=self.layout,
-            view=SimpleNamespace(rate_factor=1.0, min_version=0),
+            view=SimpleNamespace(rate_factor=1.0, min_version=0, reassigned_batch_ids=[]),
             signer=self.peers.signers[self.peers.node_id],
             evidence=self.evidence,
             compute=self.compute,

@@ -4,6 +4,7 @@ import pytest
 
 from swarmpipe.protocol.audit_messages import AuditAssignment
 from swarmpipe.protocol.encoding import pack_ids
+from swarmpipe.protocol.session_messages import StageView
 from swarmpipe.protocol.work import Grant, UpdateHeader
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.reducers.entry import apply_entry
@@ -45,3 +46,19 @@ def test_valid_hop_is_admitted_again_only_after_its_update_is_lost(stage):
     assert submit_update(stage, 4, {1: [100, 103]}) == "flagged_dependency"
     assert submit_update(stage, 5, {2: [100]}) is None
     assert submit_update(stage, 6, {2: [100]}) == "duplicate_batch"
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_node_learns_which_batch_of_its_refused_update_is_taken(stage, is_saved):
+    if is_saved:
+        stage.state.batches.mark_saved(0, [1])
+    else:
+        header = UpdateHeader(0, 1, 0, [1], pack_ids([101]), b"", b"", CONFIG.model.arithmetic)
+        grant = stage.context.secret.sign_grant(Grant(1, 0, pack_ids([101]), b""))
+        stage.supervisor.handle(101, create_submission(stage.signers[101], header, [grant]))
+    stage.advance_time(0.25)
+    stage.sent.clear()
+    assert submit_update(stage, 2, {1: [100], 2: [100]}) == "duplicate_batch"
+    stage.advance_time(0.25)
+    assert [(key, view.reassigned_batch_ids) for key, view in stage.take_messages(StageView)] == [(100, [1])]
+    assert submit_update(stage, 3, {2: [100]}) is None

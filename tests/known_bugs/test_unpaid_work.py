@@ -13,8 +13,6 @@ from tests.known_bugs.marks import mark_open, require_setup
 from tests.testbed.copy_cases import start_copy_case
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_routine_checks import RARE_SAMPLES
-from tests.worker.pipeline_network import Network
-from tests.worker.test_pipeline import list_phases
 
 CONSUMER_ID = 103
 
@@ -47,19 +45,6 @@ def test_replica_whose_contribution_is_late_at_some_aggregators_gets_its_full_pa
     stage.members[SUBJECT_ID].contributes_to = lambda aggregator_id: aggregator_id < 103
     prices = {work.node_id: price for work, price in list_hop_prices(stage.prepare_record())}
     assert prices[SUBJECT_ID] == prices[101]
-
-
-@pytest.mark.parametrize("stall_s", [2.0, pytest.param(9.0, marks=mark_open("scale-2: a refused repair is final"))])
-def test_stalled_replica_that_keeps_its_session_costs_earlier_stages_no_hop(tmp_path, stall_s):
-    network = Network(tmp_path, [1, 1, 2, 1], 1)
-    network.run_until(lambda: list_phases(network.nodes[400]))
-    stalled = next(node for node in network.stages[2] if list_phases(node))
-    end_time = network.now + stall_s
-    for name in ("receive", "_complete", "_tick"):
-        method = getattr(stalled, name)
-        setattr(stalled, name, lambda *items, f=method: network.schedule(max(0.0, end_time - network.now), f, *items))
-    network.run_until(timeout_s=60.0)
-    assert network.list_saved_batches() == [[0]] * 4
 
 
 @pytest.mark.known_bug

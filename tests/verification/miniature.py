@@ -54,7 +54,7 @@ class Miniature:
             config=self.config,
             layout=layout,
             saved_step=0,
-            view=SimpleNamespace(rate_factor=1.0),
+            view=SimpleNamespace(rate_factor=1.0, reassigned_batch_ids=[]),
             signer=self.signers[NODE_IDS[stage_index]],
             evidence=EvidenceStore(self.directory / f"evidence-{stage_index}"),
             spill_directory=self.directory,

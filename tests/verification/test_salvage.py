@@ -39,3 +39,20 @@ def test_hops_of_a_saved_update_are_not_repeated(tmp_path):
     trainer.context.depends_on_flagged = lambda path: FLAGGED_ID in unpack_ids(path)
     trainer.rebase(0, update.header.sequence)
     assert not trainer.salvaged_hops
+
+
+def test_hop_that_a_substitute_has_taken_costs_no_other_hop_of_its_update(tmp_path):
+    miniature = Miniature(tmp_path)
+    trainer = miniature.trainers[1]
+    for is_closed in (True, False):
+        for _ in range(3):
+            miniature.run_microbatch()
+        if is_closed:
+            miniature.close_updates()
+    trainer.context.view.min_version, trainer.context.view.reassigned_batch_ids = 0, [1, 4]
+    trainer.rebase(0, resolved_sequence=-1)
+    while trainer.salvaged_hops:
+        trainer.repeat_backward()
+    update, _ = trainer.close_update()
+    assert [item.header.batch_ids for item in trainer.updates] == [[0, 2, 3, 5]]
+    assert miniature.verify_update(1, update).outcome == "passed"

@@ -12,10 +12,10 @@ from swarmpipe.protocol.peer_messages import Backward, Forward, GetLoad, Repair
 from swarmpipe.protocol.session_messages import FlowControl
 from swarmpipe.protocol.work import PERMIT_LIFETIME_STEPS, Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.worker.pipeline.exchange import MAX_SEND_ATTEMPTS
 from swarmpipe.worker.pipeline.open_hop import Phase
 from swarmpipe.worker.pipeline.rejections import REFUSAL_STEPS
 from swarmpipe.worker.pipeline.routing import MAX_REPORT_AGE_S
+from swarmpipe.worker.pipeline.state import MAX_SEND_ATTEMPTS
 from tests.worker.pipeline_network import JOB_S, LINK_DELAY_S, Network, list_grants
 
 BATCH_IDS = list(range(6))

@@ -88,6 +88,7 @@ class StageView(Message, frozen=True):
     save_receipt: SaveReceipt | None = None  # of the latest saved step
     has_penalty: bool = False  # The receiver gets no work until that ends, or
     awaits_checks: bool = False  # until its disputed, held or many open checks have passed.
+    reassigned_batch_ids: list[int] = []  # The receiver has a grant for these, but another replica has taken them.
 
 
 class Welcome(Message, frozen=True):
@@ -214,7 +215,10 @@ class Claim(Message, frozen=True):
 
 
 class ClaimRepair(Message, frozen=True):
-    """Asks to replace the failed replica of the sender's stage on a path. Reply: ClaimReply, with an amended grant."""
+    """Asks to replace the failed replica of the sender's stage on a path. Reply: ClaimReply, with an amended grant.
+
+    If the sender is that replica, the reply has the same grant, and only confirms the signature of gradient_receipt.
+    """
 
     grant: bytes  # encoded
     gradient_receipt: Signed

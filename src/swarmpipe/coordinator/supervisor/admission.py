@@ -61,6 +61,8 @@ class AdmissionControl:
             update.refusal = "duplicate_batch"
         else:
             self._audits.on_admitted(update, message.header, records, earlier)
+        if update.refusal == "duplicate_batch":
+            self._grants.record_duplicates(node_id, grants)
         if len(member.submitted) >= 2 * stage.config.max_unsaved_updates:
             del member.submitted[min(member.submitted)]  # An honest replica has dropped it as stale.
         member.submitted[header.sequence] = update

@@ -44,6 +44,8 @@ class GrantTable:
         self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
         self._path_check = PathCheck(stage, offenses)
         self._owners: dict[int, Owner] = {}  # by batch id
+        self._reassigned: dict[int, dict[int, int]] = {}  # the grants' versions, by former node id and batch id
+        self._outdated_ids: set[int] = set()  # of the nodes whose view lacks a reassigned batch
 
     @property
     def lost_claims(self) -> Sequence[tuple[int, int]]:
@@ -82,18 +84,22 @@ class GrantTable:
             hop_rules.validate_backward_receipt(gradient, claim.gradient_receipt.signer_id, grant, stage_index + 1)
         except ProtocolError as error:  # the substitute lacks the signer's key, and may have moved since it asked
             raise UnavailableError(str(error)) from error
-        original = self._members.get(hop_rules.get_assigned_id(grant, stage_index) or 0)
+        original_id = hop_rules.get_assigned_id(grant, stage_index) or 0
+        if original_id == node_id:
+            return ClaimReply(stage.secret.sign_grant(grant))
+        original, owner = self._members.get(original_id), Owner(node_id, grant.version)
         substitute_stages = grant.substitute_stages
         refusal = stage.state.find_refusal(stage_index, min(grant.version, stage.state.step), [grant.batch_id], set())
         if (
-            (original and not original.is_silent)
-            or grant.batch_id in self._owners
+            (original and original.is_reachable)
+            or self._owners.get(grant.batch_id, owner) != owner  # The reply to this substitute may have been lost.
             or stage_index in substitute_stages
             or node_id in unpack_ids(grant.path)
             or refusal not in (None, "unleased_batch")  # This log may still lack the lease.
         ):
             return ClaimReply()
-        self._owners[grant.batch_id] = Owner(node_id, grant.version)
+        self._owners[grant.batch_id] = owner
+        self._record_reassignment(original_id, grant)
         path, substitute_stages = hop_rules.extend_path(grant.path, node_id), [*substitute_stages, stage_index]
         grant = msgspec.structs.replace(grant, path=path, substitute_stages=substitute_stages)
         return ClaimReply(stage.secret.sign_grant(grant))
@@ -129,6 +135,25 @@ class GrantTable:
                 self._offenses.record_edge(update.node_id, later_ids[0], has_failed=False)
         return True
 
+    def record_duplicates(self, node_id: int, grants: Sequence[Grant]) -> None:
+        """Find the batches for which an update of node_id is refused, so that the node can salvage its other hops."""
+        stage = self._stage
+        for grant in grants:
+            owner = self._owners.get(grant.batch_id)
+            is_saved = (
+                stage.state.batches.find_conflict(stage.stage_index, [grant.batch_id], set()) == "duplicate_batch"
+            )
+            if is_saved or (owner and owner.node_id != node_id):
+                self._record_reassignment(node_id, grant)
+
+    def list_reassigned_ids(self, node_id: int) -> list[int]:
+        return list(self._reassigned.get(node_id, ()))
+
+    def take_outdated_ids(self) -> list[int]:
+        """Return the members for which list_reassigned_ids has grown since the previous call."""
+        node_ids, self._outdated_ids = self._outdated_ids, set()
+        return sorted(node_id for node_id in node_ids if node_id in self._members)
+
     def get_probe_index(self, ticket: Ticket) -> int | None:
         return self._stage.secret.get_probe_index(
             ticket.batch_id, ticket.lease_step, self._stage.config.verification.probe_rate
@@ -146,6 +171,16 @@ class GrantTable:
         self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim.ticket.lease_step)}
         self._unreported_ids &= self._claims.keys()
         self._owners = {key: owner for key, owner in self._owners.items() if self._is_fresh(owner.version)}
+        self._reassigned = {
+            node_id: fresh_versions
+            for node_id, versions in self._reassigned.items()
+            if (fresh_versions := {key: version for key, version in versions.items() if self._is_fresh(version)})
+        }
+
+    def _record_reassignment(self, node_id: int, grant: Grant) -> None:
+        if grant.batch_id not in (versions := self._reassigned.setdefault(node_id, {})):
+            versions[grant.batch_id] = grant.version
+            self._outdated_ids.add(node_id)
 
     def _may_consume(self, update: SubmittedUpdate, batch_id: int) -> bool:
         """An update that can no longer be saved returns its grants, so that its node can salvage the valid hops."""

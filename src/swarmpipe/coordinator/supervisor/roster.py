@@ -8,6 +8,7 @@ from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
+from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.coordinator.supervisor.saver import StageSaver
 from swarmpipe.coordinator.supervisor.stage_wiring import StageWiring
 from swarmpipe.protocol import session_messages as messages
@@ -34,11 +35,12 @@ class Roster:
         audits: AuditScheduler,
         wiring: StageWiring,
         saver: StageSaver,
+        grants: GrantTable,
     ) -> None:
         self.is_changed = False
         self._members, self._detached_subjects = members, detached_subjects
         self._stage, self._offenses, self._statuses = stage, offenses, statuses
-        self._audits, self._wiring, self._saver = audits, wiring, saver
+        self._audits, self._wiring, self._saver, self._grants = audits, wiring, saver, grants
 
     def register(
         self, contact: Contact, host_id: str, incarnation: int, last_update: Signed | None = None, release: str = ""
@@ -167,4 +169,5 @@ class Roster:
             round_trip_s=status.traffic.round_trip_s if status else 0.0,
             has_penalty=not self._offenses.is_allowed(node_id, "wire"),
             awaits_checks=node_id in self._audits.excluded_ids,
+            reassigned_batch_ids=self._grants.list_reassigned_ids(node_id),
         )

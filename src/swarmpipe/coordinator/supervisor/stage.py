@@ -69,7 +69,7 @@ class Supervisor:
         self.saver = StageSaver(stage, members, offenses, statuses, self.admission, self.audits, cutoff_time)
         self._wiring = StageWiring(stage, members, offenses, statuses)
         self.roster = Roster(
-            stage, members, detached_subjects, offenses, statuses, self.audits, self._wiring, self.saver
+            stage, members, detached_subjects, offenses, statuses, self.audits, self._wiring, self.saver, self.claims
         )
         self._recorder = OutcomeRecorder(stage, members, self.audits, self.saver.abandoned.count_unsaved_hops)
         self.survey = LinkSurvey(stage, members, statuses)
@@ -142,6 +142,8 @@ class Supervisor:
         if stage.now >= self._audit_time:  # it reads every open task
             self._audit_time = stage.now + AUDIT_INTERVAL_PER_MEMBER_S * len(self.members)
             self.audits.tick()
+        if node_ids := self.claims.take_outdated_ids():
+            self.roster.send_views(node_ids)
         self.roster.is_changed |= self.saver.is_status_outdated()
         if stage.now < self._settle_time:
             if sum(member.is_synced(stage.state) for member in self.members.values()) < self._expected_count:

@@ -1,17 +1,14 @@
-"""Sends activations to successors and gradients to predecessors, with retries and repair."""
+"""Sends activations to successors and awaits their gradients, with retries and repair."""
 
-from collections import deque
+from collections.abc import Callable
 from functools import partial
-
-from msgspec.structs import replace
 
 from swarmpipe.compression.segments import get_segment
 from swarmpipe.protocol import hop_rules
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import (
     Abort,
     Backward,
-    BackwardSegment,
     CheckHop,
     Forward,
     ForwardAck,
@@ -21,17 +18,14 @@ from swarmpipe.protocol.peer_messages import (
 )
 from swarmpipe.protocol.session_messages import MAX_REPORTED_FAILURES, HopFailure, Wiring
 from swarmpipe.protocol.signing import Signed
-from swarmpipe.runtime.averages import DurationAverage
+from swarmpipe.protocol.work import Grant
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call, Connect, Send
-from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, Phase
+from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, OriginalAttempt, Phase
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
-from swarmpipe.worker.pipeline.state import PipelineState
+from swarmpipe.worker.pipeline.state import CHECK_TIMEOUT_S, MAX_SEND_ATTEMPTS, PipelineState
 
-MAX_SEND_ATTEMPTS = 6
 MAX_EXTENSION_COUNT = 3
-RETAINED_GRADIENT_COUNT = 4
-CHECK_TIMEOUT_S = 1.5
 LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
 ROUTING_POLL_S = 0.2  # a successor also becomes available when its avoidance ends
 
@@ -41,11 +35,9 @@ class Exchange:
         self._state = state
         self._router = state.router
         self._failures: list[HopFailure] = []  # The next heartbeat reports these.
-        self._returned: deque[tuple[list[Contact], Backward]] = deque(maxlen=RETAINED_GRADIENT_COUNT)
         self._permit: Signed | None = None
         self._tag_key = b""  # It arrives with the successors.
         self._routing_times: dict[OpenHop, float] = {}  # of the hops that wait for a successor, oldest first
-        self._return_latency = DurationAverage(state.initial_latency_s)
 
     def handle_wiring(self, message: Wiring) -> None:
         added = [contact for contact in message.successors if contact.node_id not in self._router.successors]
@@ -87,11 +79,6 @@ class Exchange:
         self._queue_for_routing(open_hop)
         if open_hop.stream_permit:
             self._send_hop(open_hop)
-
-    def stream_gradient(self, open_hop: OpenHop) -> None:
-        outputs = open_hop.backward.outputs
-        message = BackwardSegment(open_hop.batch_id, outputs[-1], len(outputs) - 1)
-        self._state.effects.append(Send(open_hop.return_contacts[0], message))
 
     def handle_orphan(self, open_hop: OpenHop, message: Backward) -> None:
         if not open_hop.is_repaired:
@@ -138,6 +125,10 @@ class Exchange:
     def expire_hops(self) -> None:
         state = self._state
         for open_hop in [item for item in state.open_hops.values() if item.phase in EXCHANGE_PHASES]:
+            if open_hop.orphan:
+                self._resolve_hop(open_hop)
+            if open_hop.phase is Phase.CLOSED:
+                continue
             if state.now < open_hop.deadline:
                 state.request_tick(open_hop.deadline)
             elif open_hop.extension_count < MAX_EXTENSION_COUNT and state.replica.will_be_fresh(open_hop.hop.version):
@@ -148,55 +139,6 @@ class Exchange:
                 self._report_failure(open_hop, open_hop.successors[-1])
                 self._router.timeout_count += 1
                 state.drop_hop(open_hop, "gradient_timeout", is_lost=True)
-
-    def return_gradient(self, open_hop: OpenHop) -> None:
-        """Send the gradient to the predecessor or, if that fails, to the node that can find it a substitute."""
-        state, hop = self._state, open_hop.hop
-        assert hop.backward is not None and hop.backward.output is not None and hop.grant is not None
-        state.set_phase(open_hop, Phase.RETURNING)
-        state.statistics.gradient_size.add(hop.backward.output.byte_count)
-        chunks = list(map(bytes, hop.backward.output.chunks))
-        message = Backward(hop.grant, hop.backward.signed_receipt, chunks)
-        attempts = [(contact, message) for contact in open_hop.return_contacts]
-        if index := state.config.pipeline.sequence_chunk_count - 1:
-            last_segment = replace(message, chunks=get_segment(state.config, chunks, 0), segment_index=index)
-            attempts.insert(0, (open_hop.return_contacts[0], last_segment))
-        self._send_gradient(open_hop, attempts)
-
-    def resend_gradients(self, predecessor_id: int) -> None:
-        """A predecessor that has disconnected may have lost gradients in its queue, so its own one gets them."""
-        for contacts, message in [item for item in self._returned if item[0][0].node_id == predecessor_id]:
-            self._returned.remove((contacts, message))
-            self._state.effects += [Send(contact, message) for contact in contacts[1:]]
-
-    def _send_gradient(self, open_hop: OpenHop, attempts: list[tuple[Contact, Backward]], send_count: int = 1) -> None:
-        """Repeat it to a node that still holds the hop: a contribution may have overtaken it on this uplink."""
-        state, send_time, backlog_s = self._state, self._state.now, self._state.replica.get_upload_backlog_s()
-        contact, message = attempts[0]
-        upload_s = backlog_s + sum(map(len, message.chunks)) / state.replica.get_upload_rate()
-
-        def handle_check(error: UnavailableError | None) -> None:
-            if error is None:
-                self._send_gradient(open_hop, attempts, send_count + 1)
-            elif len(attempts) > 1:
-                self._send_gradient(open_hop, attempts[1:])
-            else:
-                state.close_hop(open_hop)
-
-        def handle_reply(reply: UnavailableError | None) -> None:
-            if reply is None:
-                self._return_latency.add(state.now - send_time)
-                self._returned.append((open_hop.return_contacts, attempts[-1][1]))
-                state.statistics.link_time.add(max(0.0, state.now - send_time - upload_s))
-                state.close_hop(open_hop)
-            elif message.segment_index or send_count == MAX_SEND_ATTEMPTS:
-                handle_check(reply)
-            else:
-                check = CheckHop(open_hop.batch_id)
-                state.effects.append(Call(contact, check, type(None), CHECK_TIMEOUT_S, handle_check))
-
-        timeout_s = max(MIN_TIMEOUT_S, 5 * self._return_latency.value) + backlog_s
-        state.effects.append(Call(contact, message, type(None), timeout_s, handle_reply))
 
     def _list_outdated(self) -> list[Successor]:
         """With a short heartbeat_timeout_s, the supervisor unwires a silent successor as soon, and no hop waits."""
@@ -235,7 +177,7 @@ class Exchange:
         state = self._state
 
         def handle_reply(send_time: float, error: UnavailableError | None) -> None:
-            if error and open_hop.send_time == send_time:
+            if error and open_hop.send_time == send_time and not open_hop.orphan:
                 open_hop.deadline, open_hop.extension_count = state.now, MAX_EXTENSION_COUNT
                 state.request_tick(state.now)
 
@@ -338,11 +280,15 @@ class Exchange:
         if open_hop.phase is not Phase.AWAITING:
             return
         if open_hop.orphan and not open_hop.is_repaired:
-            state.set_phase(open_hop, Phase.CHECKING)
-            state.effects.append(self._create_check(open_hop, partial(self._handle_orphan_check, open_hop)))
-        elif abort := open_hop.abort:
+            if state.now >= open_hop.retry_time:
+                return self._check_original(open_hop, open_hop.orphan)
+            state.request_tick(open_hop.retry_time)
+        if abort := open_hop.abort:
             open_hop.abort = None
-            self._drop_aborted_hop(open_hop, abort)
+            if open_hop.is_repaired and abort.is_failure:
+                self._postpone_repair(open_hop)
+            else:
+                self._drop_aborted_hop(open_hop, abort)
 
     def _drop_aborted_hop(self, open_hop: OpenHop, abort: Abort) -> None:
         state, successor = self._state, open_hop.successors[-1]
@@ -366,19 +312,57 @@ class Exchange:
             open_hop.is_reported = True
             self._failures.append(HopFailure(open_hop.batch_id, open_hop.ticket.lease_step, successor.contact.node_id))
 
-    def _handle_orphan_check(self, open_hop: OpenHop, error: UnavailableError | None) -> None:
-        if open_hop.phase is not Phase.CHECKING:
-            return
-        if error is None:
-            open_hop.orphan = None
-            self._state.set_phase(open_hop, Phase.AWAITING)
-            self._state.request_tick(open_hop.deadline)
+    def _check_original(self, open_hop: OpenHop, orphan: Backward) -> None:
+        """Give the orphan to the successor that its grant names if that holds the hop, or else to a substitute."""
+        state, latest = self._state, open_hop.successors[-1]
+        original_id = unpack_ids(orphan.grant.read(Grant).path)[state.layout.stage_index + 1]
+        open_hop.successors.sort(key=lambda successor: successor.contact.node_id == original_id)
+        if (original := open_hop.successors[-1]) is not latest:
+            open_hop.abort = None
+
+        def handle_ack(reply: ForwardAck | UnavailableError) -> None:
+            if open_hop.phase is not Phase.CHECKING:
+                return
+            state.set_phase(open_hop, Phase.AWAITING)
+            state.request_tick(open_hop.deadline)
+            if isinstance(reply, UnavailableError) or not reply.is_accepted:
+                self._postpone_repair(open_hop)
+            else:
+                open_hop.orphan = None
+                self._resolve_hop(open_hop)
+
+        def handle_check(error: UnavailableError | None) -> None:
+            if open_hop.phase is not Phase.CHECKING:
+                return
+            if error is None:
+                timeout_s = original.timeout_s + state.replica.get_upload_backlog_s()
+                message = Repair(self._create_forward(open_hop), orphan)
+                state.effects.append(Call(original.contact, message, ForwardAck, timeout_s, handle_ack))
+            else:
+                open_hop.original = OriginalAttempt(len(open_hop.successors), open_hop.send_time)
+                open_hop.failure_count = 0
+                self.send_activation(open_hop)
+
+        state.set_phase(open_hop, Phase.CHECKING)
+        state.effects.append(self._create_check(open_hop, handle_check))
+
+    def _postpone_repair(self, open_hop: OpenHop) -> None:
+        """Await the original successor again. It may answer before the retry, or become silent to its supervisor."""
+        if original := open_hop.original:
+            del open_hop.successors[original.successor_count :]
+            open_hop.send_time, open_hop.original = original.send_time, None
+        if self._state.schedule_retry(open_hop):
             self._resolve_hop(open_hop)
         else:
-            open_hop.is_repaired, open_hop.failure_count = True, 0
-            self.send_activation(open_hop)
+            self._report_failure(open_hop, open_hop.successors[-1])
+            self._state.drop_hop(open_hop, "lost_downstream", is_lost=True)
 
-    def _create_check(self, open_hop: OpenHop, on_result: partial[None], timeout_s: float = CHECK_TIMEOUT_S) -> Call:
+    def _create_check(
+        self,
+        open_hop: OpenHop,
+        on_result: Callable[[UnavailableError | None], None],
+        timeout_s: float = CHECK_TIMEOUT_S,
+    ) -> Call:
         """Ask whether the gradient may still come through the latest successor."""
         contact = open_hop.successors[-1].contact
         return Call(contact, CheckHop(open_hop.batch_id), type(None), timeout_s, on_result)

@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from functools import partial
 
-import msgspec
+from msgspec.structs import replace
 
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob
+from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Abort, Backward, Forward, ForwardSegment, Repair
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
 from swarmpipe.protocol.signing import Signed
@@ -15,9 +16,10 @@ from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.worker.pipeline import hop_inputs
 from swarmpipe.worker.pipeline.effects import SUPERVISOR_TIMEOUT_S, Call, JobKind, JobResult, Reply, Send
 from swarmpipe.worker.pipeline.exchange import Exchange
+from swarmpipe.worker.pipeline.gradient_sender import GradientSender
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, PassProgress, Phase
 from swarmpipe.worker.pipeline.scheduler import Scheduler
-from swarmpipe.worker.pipeline.state import PipelineState
+from swarmpipe.worker.pipeline.state import MAX_SEND_ATTEMPTS, PipelineState
 from swarmpipe.worker.pipeline.streams import Streams
 
 MAX_QUEUED_COUNT = 24
@@ -38,6 +40,7 @@ class HopLifeCycle:
     ) -> None:
         self.losses: list[tuple[int, float]] = []  # by batch id, until the next heartbeat
         self.streams = Streams(state, scheduler)
+        self.gradient_sender = GradientSender(state)
         self._state = state
         self._exchange = exchange
         self._scheduler = scheduler
@@ -76,16 +79,18 @@ class HopLifeCycle:
     def handle_repair(self, sender_id: int, public_key: bytes, message: Repair, request: object) -> None:
         """This replica lacks the key of the gradient's signer, so its supervisor verifies that signature."""
         state, backward = self._state, message.backward
-        if (open_hop := self._read_hop(sender_id, public_key, message.forward, request)) is None:
-            return
         receipt = backward.receipt.read(Receipt)
         if receipt.stage_index != state.layout.stage_index + 1:
             raise ProtocolError(f"stage {state.layout.stage_index} got a repair from stage {receipt.stage_index}")
         grant, gradient = hop_inputs.read_gradient(state.replica, backward, receipt)
         hop_rules.validate_attempt(grant, message.forward.receipt.read(Receipt))
-        if self._admit_hop(open_hop):
-            on_result = partial(self._handle_repair_grant, open_hop, backward.receipt, gradient)
-            self._send_claim(open_hop, ClaimRepair(backward.grant.body, backward.receipt), on_result)
+        claim = ClaimRepair(backward.grant.body, backward.receipt)
+        if state.replica.node_id in unpack_ids(grant.path):
+            self._handle_relayed_gradient(sender_id, backward, gradient, claim, request)
+        elif (open_hop := self._read_hop(sender_id, public_key, message.forward, request)) and self._admit_hop(
+            open_hop
+        ):
+            self._send_claim(open_hop, claim, partial(self._handle_repair_grant, open_hop, backward.receipt, gradient))
 
     def handle_backward(self, sender_id: int, public_key: bytes, message: Backward) -> None:
         state, receipt = self._state, message.receipt.verify(Receipt, public_key)
@@ -96,25 +101,13 @@ class HopLifeCycle:
         )
         grant, gradient = hop_inputs.read_gradient(state.replica, whole, receipt)
         open_hop, distance = self.get_open_hop(receipt.batch_id), receipt.stage_index - state.layout.stage_index
-        if (forward := open_hop.hop.forward) is None or distance not in (1, 2):
-            raise UnavailableError(f"batch {receipt.batch_id} awaits no gradient of stage {receipt.stage_index} here")
-        try:
-            hop_rules.validate_attempt(grant, forward.receipt, receipt if distance == 1 else None)
-            hop_rules.validate_assignment(grant, state.layout.stage_index, state.replica.node_id)
-        except hop_rules.AttemptMismatchError as error:
-            raise UnavailableError(str(error)) from error
+        self._validate_gradient(open_hop, grant, receipt)
         if open_hop.phase not in EXCHANGE_PHASES:
             return
         if distance == 2:
-            return self._exchange.handle_orphan(open_hop, whole)
-        if not message.segment_index:
-            self.streams.begin_gradient(open_hop)
-        is_harmful = receipt.version < state.get_min_version(open_hop)
-        if is_harmful and state.is_expiring(receipt.version):  # No update may name it, so nothing else would match it.
-            state.rejections.add_false_receipt(message.receipt)
-        self._exchange.record_gradient(open_hop, sender_id, is_harmful)
-        hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
-        self._start_backward(open_hop)
+            self._exchange.handle_orphan(open_hop, whole)
+        else:
+            self._accept_gradient(open_hop, message, gradient)
 
     def get_open_hop(self, batch_id: int) -> OpenHop:
         if (open_hop := self._state.open_hops.get(batch_id)) is None:
@@ -159,6 +152,49 @@ class HopLifeCycle:
         oldest_step = self._state.replica.saved_step - self._state.config.pipeline.max_staleness
         self._lease_steps = {batch_id: step for batch_id, step in self._lease_steps.items() if step >= oldest_step}
 
+    def _validate_gradient(self, open_hop: OpenHop, grant: Grant, receipt: Receipt) -> None:
+        """Raise UnavailableError unless receipt belongs to this attempt, in one of the next two stages."""
+        state, distance = self._state, receipt.stage_index - self._state.layout.stage_index
+        if (forward := open_hop.hop.forward) is None or distance not in (1, 2):
+            raise UnavailableError(f"batch {receipt.batch_id} awaits no gradient of stage {receipt.stage_index} here")
+        try:
+            hop_rules.validate_attempt(grant, forward.receipt, receipt if distance == 1 else None)
+            hop_rules.validate_assignment(grant, state.layout.stage_index, state.replica.node_id)
+        except hop_rules.AttemptMismatchError as error:
+            raise UnavailableError(str(error)) from error
+
+    def _accept_gradient(self, open_hop: OpenHop, message: Backward, gradient: Blob) -> None:
+        state, version = self._state, message.receipt.read(Receipt).version
+        if not message.segment_index:
+            self.streams.begin_gradient(open_hop)
+        is_harmful = version < state.get_min_version(open_hop)
+        if is_harmful and state.is_expiring(version):  # No update may name it, so nothing else would match it.
+            state.rejections.add_false_receipt(message.receipt)
+        self._exchange.record_gradient(open_hop, message.receipt.signer_id, is_harmful)
+        hop_inputs.attach_gradient(open_hop.hop, message.grant, message.receipt, gradient)
+        self._start_backward(open_hop)
+
+    def _handle_relayed_gradient(
+        self, sender_id: int, message: Backward, gradient: Blob, claim: ClaimRepair, request: object
+    ) -> None:
+        """The predecessor got this hop's gradient, because the successor could not reach this replica."""
+        state, receipt = self._state, message.receipt.read(Receipt)
+        open_hop = self.get_open_hop(receipt.batch_id)
+        if open_hop.return_contacts[0].node_id != sender_id or open_hop.relay_count > MAX_SEND_ATTEMPTS:
+            raise UnavailableError(f"node {sender_id} may not relay the gradient of batch {receipt.batch_id}")
+        self._validate_gradient(open_hop, message.grant.read(Grant), receipt)
+
+        def handle_reply(reply: ClaimReply | UnavailableError) -> None:
+            if open_hop.phase in EXCHANGE_PHASES and isinstance(reply, ClaimReply) and reply.grant:
+                self._accept_gradient(open_hop, replace(message, segment_index=0), gradient)
+            state.effects.append(Reply(request, state.create_ack(open_hop.phase not in EXCHANGE_PHASES)))
+
+        if open_hop.phase in EXCHANGE_PHASES:
+            open_hop.relay_count += 1
+            state.effects.append(Call(None, claim, ClaimReply, SUPERVISOR_TIMEOUT_S, handle_reply))
+        else:
+            state.effects.append(Reply(request, state.create_ack(True)))
+
     def _read_hop(self, sender_id: int, public_key: bytes, message: Forward, request: object) -> OpenHop | None:
         """Return None, with a refusal, if no slot is free."""
         state = self._state
@@ -172,7 +208,7 @@ class HopLifeCycle:
     def _complete_activation(self, open_hop: OpenHop, public_key: bytes, message: Forward, request: object) -> None:
         """The ticket fixes the tokens, and the segments were hashed into the root, so only the path can differ."""
         hop, chunks = open_hop.hop, self.streams.join_activation(open_hop, message)
-        whole = msgspec.structs.replace(message, chunks=chunks)
+        whole = replace(message, chunks=chunks)
         valid = hop_inputs.read_forward(self._state.replica, open_hop.return_contacts, public_key, whole)
         if (valid.path, valid.version) != (hop.path, hop.version):
             raise UnavailableError(f"the activation of batch {hop.batch_id} continues another attempt")
@@ -248,6 +284,7 @@ class HopLifeCycle:
         self, open_hop: OpenHop, signed_receipt: Signed, gradient: Blob, reply: ClaimReply | UnavailableError
     ) -> None:
         if isinstance(reply, UnavailableError) or reply.grant is None:
+            self._lease_steps.pop(open_hop.batch_id, None)  # The predecessor may repeat the repair.
             self._state.drop_hop(open_hop, "repair_refused", is_lost=True)
         else:
             hop_inputs.attach_gradient(open_hop.hop, reply.grant, signed_receipt, gradient)
@@ -284,7 +321,7 @@ class HopLifeCycle:
         elif kind == "forward":
             self._exchange.stream_activation(open_hop, result.output.version)
         elif not state.layout.is_first:
-            self._exchange.stream_gradient(open_hop)
+            self.gradient_sender.stream_gradient(open_hop)
 
     def _finish_forward(self, open_hop: OpenHop, result: JobResult) -> None:
         open_hop.is_kept = result.output.is_kept
@@ -304,7 +341,7 @@ class HopLifeCycle:
         if state.layout.is_first:
             state.close_hop(open_hop)
         else:
-            self._exchange.return_gradient(open_hop)
+            self.gradient_sender.return_gradient(open_hop)
 
     def _record_loss(self, open_hop: OpenHop, loss: float) -> None:
         if len(self.losses) < MAX_UNREPORTED_LOSSES:

@@ -60,7 +60,7 @@ class PipelineMachine:
 
     def handle_disconnection(self, node_id: int, now: float) -> list[Effect]:
         self.state.now = now
-        self.exchange.resend_gradients(node_id)
+        self.hops.gradient_sender.resend_gradients(node_id)
         return self._advance()
 
     def complete(self, effect: Call | RunJob | SyncPass, result: object, now: float) -> list[Effect]:
@@ -73,6 +73,7 @@ class PipelineMachine:
         self.state.now, self.state.wake_time = now, math.inf
         self.exchange.expire_hops()
         self.hops.streams.expire_streams()
+        self.hops.gradient_sender.retry_gradients()
         return self._advance()
 
     def create_report(self, now: float) -> PipelineReport:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from typing import NamedTuple
 
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.peer_messages import Abort, Backward
@@ -18,7 +19,7 @@ class Phase(Enum):
     ROUTING = auto()  # it waits for an available successor or substitute
     SENDING = auto()  # it waits for that node's acknowledgement
     AWAITING = auto()  # it waits for the gradient
-    CHECKING = auto()  # an orphan arrived, and the successor is asked whether it still holds the microbatch
+    CHECKING = auto()  # an orphan arrived, which goes to the successor if that still holds the microbatch
     CLAIMING = auto()  # the last stage or a substitute waits for its grant
     BACKWARD = auto()  # its whole gradient is valid; the pass may have begun earlier, on the first segments
     RETURNING = auto()  # it waits for the acknowledgement of its gradient
@@ -53,6 +54,13 @@ class PassProgress:
     run_s: float = 0.0
 
 
+class OriginalAttempt(NamedTuple):
+    """The state of an OpenHop before its repair, to which it returns if the substitute fails."""
+
+    successor_count: int
+    send_time: float
+
+
 @dataclass(eq=False, slots=True)
 class OpenHop:
     hop: Hop
@@ -83,13 +91,20 @@ class OpenHop:
     candidates: list[Successor] = field(default_factory=list)  # those asked for their load, until one is chosen
     successors: list[Successor] = field(default_factory=list)  # those that may hold it, the latest last
     orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
-    is_repaired: bool = False  # the orphan goes or went to a substitute
+    original: OriginalAttempt | None = None  # while the orphan goes or went to a substitute
+    retry_count: int = 0  # of the orphan's repair, and then of the own gradient's return
+    retry_time: float = 0.0
+    relay_count: int = 0  # of the gradients that the predecessor has relayed in a Repair
     is_reported: bool = False  # as late or lost
     abort: Abort | None = None
 
     @property
     def batch_id(self) -> int:
         return self.hop.batch_id
+
+    @property
+    def is_repaired(self) -> bool:
+        return self.original is not None
 
     @property
     def successor_id(self) -> int | None:

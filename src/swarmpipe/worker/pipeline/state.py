@@ -14,9 +14,11 @@ from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.worker.pipeline.effects import Effect, Emit, ReleasePass, Reply, Send
 from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.rejections import Rejections
-from swarmpipe.worker.pipeline.routing import Router
+from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
+MAX_SEND_ATTEMPTS = 6
+CHECK_TIMEOUT_S = 1.5
 OVERDUE_RATIO = 1.5  # A microbatch is probably lost after this many round trips.
 MAX_LAG_STEPS = 0.5  # A correct replica may need this long, and two round trips, to load a saved step.
 
@@ -116,6 +118,15 @@ class PipelineState:
 
     def request_tick(self, due_time: float) -> None:
         self.wake_time = min(self.wake_time, due_time)
+
+    def schedule_retry(self, open_hop: OpenHop) -> bool:
+        """Set retry_time with exponential backoff. Return False if the hop is stale or has no attempt left."""
+        if open_hop.retry_count == MAX_SEND_ATTEMPTS or not self.replica.will_be_fresh(open_hop.hop.version):
+            return False
+        open_hop.retry_time = self.now + MIN_TIMEOUT_S * 2**open_hop.retry_count
+        open_hop.retry_count += 1
+        self.request_tick(open_hop.retry_time)
+        return True
 
     def set_phase(self, open_hop: OpenHop, phase: Phase) -> None:
         open_hop.set_phase(phase)

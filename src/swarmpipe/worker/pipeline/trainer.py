@@ -146,6 +146,8 @@ class Trainer:
             raise UnavailableError("stale")
         if self.context.depends_on_flagged(hop.path):
             raise UnavailableError("flagged_dependency")
+        if hop.batch_id in self.context.view.reassigned_batch_ids:
+            raise UnavailableError("duplicate_batch")
         if len(self.hops) >= MAX_UPDATE_HOPS:
             raise UnavailableError("too_many_unsaved")
         if begun is None and index == config.pipeline.sequence_chunk_count - 1:
@@ -274,18 +276,24 @@ class Trainer:
 
         A sum cannot be split, so the valid hops of a dropped update wait in salvaged_hops for repeat_backward.
         """
+        reassigned_ids = frozenset(self.context.view.reassigned_batch_ids)
 
-        def find_refusal(version: int, dependencies: bytes) -> str:
+        def find_refusal(version: int, dependencies: bytes, batch_ids: Sequence[int]) -> str:
             if self.context.depends_on_flagged(dependencies):
                 return "flagged_dependency"
+            if not reassigned_ids.isdisjoint(batch_ids):
+                return "duplicate_batch"
             is_recent = is_fresh(min(version, step), step, self.config.pipeline.max_staleness)
             return "" if is_recent and version >= self.context.view.min_version else "stale"
+
+        def find_hop_refusal(hop: Hop) -> str:
+            return find_refusal(hop.version, hop.path, [hop.batch_id])
 
         kept_updates, dropped_hops = [], list(self.salvaged_hops)
         for update in self.updates:
             if update.header.sequence <= resolved_sequence:
                 continue
-            if reason := find_refusal(update.header.version, update.header.dependencies):
+            if reason := find_refusal(update.header.version, update.header.dependencies, update.header.batch_ids):
                 self.context.events.emit("updates_dropped", sequences=[update.header.sequence], reason=reason)
                 dropped_hops += self._update_hops[update.header.sequence]
             else:
@@ -293,11 +301,11 @@ class Trainer:
         self.updates = tuple(kept_updates)
         self._update_hops = {item.header.sequence: self._update_hops[item.header.sequence] for item in kept_updates}
         self._reserve_hop_memory()
-        if reason := next(filter(None, (find_refusal(hop.version, hop.path) for hop in self.hops)), ""):
+        if reason := next(filter(None, map(find_hop_refusal, self.hops)), ""):
             dropped_hops += [hop.create_salvage() for hop in self.hops]
-            self.hops = [hop for hop in self.hops if find_refusal(hop.version, hop.path)]
+            self.hops = list(filter(find_hop_refusal, self.hops))
             self._drop_accumulator(reason)
-        valid_hops = (hop for hop in dropped_hops if not find_refusal(hop.version, hop.path))
+        valid_hops = (hop for hop in dropped_hops if not find_hop_refusal(hop))
         self.salvaged_hops = deque(sorted(valid_hops, key=lambda hop: hop.version))
         self.load_local_weights(step)
         self.base_step = step

@@ -21,7 +21,7 @@ No difference exceeds the spread of the runs. The demo has one flag, one coordin
 |---|---|---|
 | Steady flags | Half of the steps (simulated) | [flags-before-steps](flags-before-steps.md) |
 | 15 flags an hour | 40 steps instead of 41; unpaid honest hops 3.1% instead of 1.8% (simulated) | the same |
-| Storing a verdict's evidence, for which saves wait | 4.9 s instead of 2.4 (simulated) | the same |
+| Storing a verdict's evidence, for which saves wait | 3.7 s instead of 2.4 (simulated) | the same |
 | A round | 0.478 s instead of 0.450 (simulated) | [store-repair](store-repair.md) |
 | Retention's reads with `20b` | 185 GB in each snapshot interval (projected) | the same, and r-store-3 |
 | A repeated backup of 11,373 objects | 6.7 to 7.5 s instead of 1.3 to 1.5 (measured) | operator-10 |

@@ -28,6 +28,8 @@ A flag excludes all work of its node, even what was honest at the cutoff, so a s
 The last row is the best, but by less than the seeds differ. It lets a false accusation make valid updates stale, and `check` would need each step's inputs to judge a verdict's time. It is the next thing to try if timed flags become a problem, since a replay of `20b` does outlast a repetition.
 
 A step also waits while a verdict's evidence is stored. In seed 1 that took a median of 4.9 s, against 2.4 s in 0.6.0. The cause is the fix of [store-4](bugs/0.6-store-4-evidence-without-weights.md): for each step that the replay has read, the referee lists the store and asks for the files' sizes, which took 1.4 to 4.2 s there.
+Those requests now run concurrently with each other and with the verdict's write. The median is 3.7 s and the maximum 3.7 instead of 7.3 (simulated, seeds 1 and 2), which saves no more steps: 3 and 4, against 4 and 4.
+The remaining round trip stays, because evidence that is stored before its weights could be flagged without them.
 
 Not built: delaying the referee's replays until the commit. It would keep the steps, but only by not looking at work that a peer has already found false.
 

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from swarmpipe.protocol.blobs import Chunk
 from swarmpipe.referee.stages import StageCopy
+from swarmpipe.replication.retention import is_step_retained
 from swarmpipe.runlog.client import CoordinatorClient
 from swarmpipe.runlog.entries import Flag
 from swarmpipe.runlog.messages import DelaySaves, FlagNode
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.events import EventLog
-from swarmpipe.runtime.tasks import Notifier
+from swarmpipe.runtime.tasks import Notifier, map_concurrently
 from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S, RESEND_INTERVAL_S
 from swarmpipe.store.base import Store
 from swarmpipe.store.blobs import confirm_file
@@ -75,10 +76,12 @@ class ConvictionStore:
         state, stage_index = self._state, header.task.stage_index
         weight_steps = tuple((stage_index, step) for step in steps)
         flag = replace(flag, evidence_id=compute_evidence_id(header), weight_steps=weight_steps)
-        await put_verdict(self.store, flag)
+        _, stored_results = await asyncio.gather(
+            put_verdict(self.store, flag), map_concurrently(self._stages[stage_index].is_step_stored, list(steps))
+        )
         # A release that has listed the verdicts before this one may still take an old step.
         is_old = any(step < state.step - state.config.retained_step_count // 2 for step in steps)
-        if is_old or not all([await self._stages[stage_index].is_step_stored(step) for step in steps]):
+        if is_old or not all(stored_results) or not all(is_step_retained(state, stage_index, step) for step in steps):
             await put_evidence_weights(self.store, header, steps)
         await put_evidence(self.store, header, chunks)
         self.pending_flags[flag.node_id] = flag

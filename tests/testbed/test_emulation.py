@@ -9,6 +9,7 @@ from swarmpipe.optimization.contribution_format import get_contribution_size, ge
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.peer_messages import Chunks, Contribute, Publish
 from swarmpipe.protocol.signing import Signed
+from swarmpipe.protocol.work import encode_tokens
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.testbed.emulation.costs import compute_stage_costs
 from swarmpipe.testbed.emulation.link import EmulatedLink
@@ -100,6 +101,12 @@ def test_contributions_are_charged_at_the_emulated_size(scenario):
 
 def test_records_keep_their_size(scenario):
     message = Chunks([encode([b"tokens" * 100, None])])
+    assert get_charged_size(scenario, REPLY, b"", message) == len(encode(message))
+
+
+def test_tokens_keep_their_size(scenario):
+    config = scenario.create_run_config()
+    message = Chunks([encode_tokens(config, np.full((1, config.model.sequence_length + 1), ord("a")))])
     assert get_charged_size(scenario, REPLY, b"", message) == len(encode(message))
 
 

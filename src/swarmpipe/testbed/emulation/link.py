@@ -4,6 +4,7 @@ import contextlib
 import functools
 
 import msgspec
+import numpy as np
 
 from swarmpipe.compression.activations import decode_tensor, get_nominal_size
 from swarmpipe.compression.tiles import get_tile_size
@@ -13,7 +14,7 @@ from swarmpipe.optimization.contribution_format import BIT_RATIOS, get_size_rati
 from swarmpipe.optimization.state import get_state_size
 from swarmpipe.protocol.encoding import decode
 from swarmpipe.protocol.peer_messages import Chunks, Contribute, Message, Publish
-from swarmpipe.protocol.work import AggregateInput
+from swarmpipe.protocol.work import AggregateInput, get_token_dtype
 from swarmpipe.runtime.errors import ProtocolError
 from swarmpipe.testbed.scenario import Scenario
 from swarmpipe.testbed.shaper import LinkSettings, ShapedLink
@@ -61,6 +62,7 @@ class EmulatedLink(ShapedLink):
             for tile in real.tiles
         }
         self._tile_weights = {size: weight for sizes, weight in zip(real_sizes, weights, strict=True) for size in sizes}
+        self._tile_weights.setdefault(_get_token_bytes(self._config), 1.0)  # Every check of a hop fetches its tokens.
 
     def set_upload_mbps(self, value: float | None) -> None:
         super().set_upload_mbps(value and self._time_scale * value)
@@ -127,6 +129,11 @@ def _list_message_types() -> dict[bytes, type[Message]]:
 
 def _list_bit_settings() -> list[str]:
     return [name for name in RUN_KEYS if name.endswith(("_bits", "_contributions"))]
+
+
+def _get_token_bytes(config: RunConfig) -> int:
+    token_count = config.pipeline.microbatch_size * (config.model.sequence_length + 1)
+    return token_count * np.dtype(get_token_dtype(config)).itemsize
 
 
 def _get_hop_size(config: RunConfig) -> int:

@@ -17,7 +17,8 @@ A failed download is repeated at the next attempt of the check. The independent 
 **Test.** `tests/testbed/test_lost_checkpoints.py`. In a real lab of eight workers, five were killed in turn and returned five steps later without checkpoints. They downloaded 21 steps, none exited, and the finish held no credit.
 On 0.6.0, the first one exited, and 28 credits stayed held (measured, one run each).
 
-**What remains.** The worker still exits, with its credit held and compensable, if nobody has what the check needs:
+**What remains.** The credit stays held and compensable in three cases. In the first and the last, the worker still exits:
 
 - The store has released the step, because the worker was away for longer than `retained_steps`, and its own checkpoints are gone too.
+- Its invite is revoked, so it may read no weights.
 - The directory is a copy from before the checked update. Its hop records, offsets and tensors were only in the later copy, since neighbours release theirs within a few steps. No download exists, and [a forger could claim the same](leads-5-older-directory-voids-credit.md).

@@ -15,6 +15,7 @@ from swarmpipe.replication.stored_steps import MissingStepError
 from swarmpipe.runtime.errors import UnavailableError
 from tests.ledger.run_log import RunLog, open_check
 from tests.testbed.honest_cases import start_honest_case
+from tests.testbed.test_absent_subjects import move_nodes
 from tests.testbed.test_audit_route_cases import record_exits, wait_for_results
 from tests.testbed.test_held_checks import wait_until_held
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN
@@ -37,16 +38,32 @@ def test_worker_without_its_checkpoints_answers_its_open_checks(tmp_path):
     assert (errors, case.state.ledger.get_balance(case.get_node(machine).node_id).has_overdue_check) == ([], False)
 
 
+def delete_checkpoints(case):
+    """Return a stopped worker with held checks."""
+    case.wait_for_steps(2)
+    with suspend_checks():
+        case.wait_for_steps(2)
+        case.world.kill_machine(machine := case.world.workers[0], is_silent=False)
+    shutil.rmtree(machine.directory / f"stage-{case.get_node(machine).stage_index}")
+    wait_until_held(case, machine)
+    return machine
+
+
+@pytest.mark.parametrize("event", ["move", "finish"])
+def test_worker_downloads_its_steps_after_a_move_or_the_finish(tmp_path, event):
+    with start_honest_case(tmp_path, CHECKED_RUN) as case:
+        errors = record_exits(case, machine := delete_checkpoints(case))
+        node = case.get_node(machine)
+        move_nodes(case, [node.node_id], 1 - node.stage_index) if event == "move" else case.finish_run()
+        case.world.start_machine(machine)
+        wait_for_results(case, machine)
+    assert case.list_events("checked_step_downloaded") and (errors, case.list_losses()) == ([], [])
+
+
 @pytest.mark.parametrize("is_retained", [True, False])
 def test_lab_supplies_a_step_that_no_replica_has_unless_it_has_released_it(tmp_path, monkeypatch, is_retained):
     with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}) as case:
-        case.wait_for_steps(2)
-        errors = record_exits(case, machine := case.world.workers[0])
-        with suspend_checks():
-            case.wait_for_steps(2)
-            case.world.kill_machine(machine, is_silent=False)
-        shutil.rmtree(get_checkpoint_directory(machine.directory, case.get_node(machine).stage_index))
-        wait_until_held(case, machine)
+        errors = record_exits(case, machine := delete_checkpoints(case))
         case.wait_for_steps(10)
         monkeypatch.setattr(joiner_budget, "FEW_REPLICA_COUNT", 0)  # As in a wide stage, the lab refuses joiners.
         case.world.start_machine(machine)

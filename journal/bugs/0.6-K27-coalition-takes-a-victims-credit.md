@@ -1,0 +1,26 @@
+# K27: in a wide stage, a coalition takes most of one worker's credit (open)
+
+**Found by** the benchmarks of [blame](../blame.md). K26, in which the coalition only delays, has [its own attempts](K28-delays-take-a-victims-credit.md), and was not run again.
+
+**How it shows.** Five of the six replicas of a later stage drop the gradients of one replica of 40. It earns a quarter to two fifths of the median, and nobody is penalized.
+
+**Cause.** The victim's microbatches are too small a share of a colluder's for its failure rate to stand out.
+
+Both attempts are in `benchmarks/alternatives/victim_defenses.py`. All figures are simulated, over 20 steps, with seeds 1, 2 and 3.
+
+**Failed attempt: a weight for each edge.** A pair is separated only after three steps of failures, so the supervisor instead lowered an edge's share from its first located failure, by up to 64 times. A false report can then only close the liar's own edge.
+
+| The victim's credit, and the median | Today | With edge weights |
+|---|---|---|
+| The coalition is in the next stage | 11 of 39, 11 of 41, 15 of 41 | 13 of 43, 15 of 41.5, 13 of 39 |
+| It is two stages on | 14 of 34, 8 of 34.5, 15 of 34 | 13 of 26, 14 of 31.5, 16 of 30.5 |
+
+The victim gains at most six credits, and in the second row the median loses 9 to 24%. I expected the first row to pass. The victim has about two hops a step, so it probably needs most of the run to lose one on each bad edge, while the weights decay.
+
+**Failed attempt: a test of each receiver against each earlier node.** A colluder fails rarely, but always on paths through one node. An observer counted the located failures by receiver and by earlier node of the granted path, with their reporters.
+Two stages on, the strongest pair of a colluder had 7, 6 and 6 failed paths in the three runs. That of an honest replica had 6, 5 and 6, from five or six different reporters, and on up to two thirds of that pair's paths.
+Any threshold that suspends a colluder within these steps would suspend honest replicas too, so the rule was not built. I did not find out why those failures were located at honest replicas; that is the next thing to learn.
+
+**Not tried.** Hiding the path from later stages would leave only a victim's neighbours able to recognize its microbatches. Receipts, grants and repairs all use that path.
+
+**Test.** `test_coalition_that_drops_a_victims_gradients_in_a_wide_stage_is_penalized`, an expected failure. Its coalition is in the next stage, so a fix must also be run with `--distance 2`.

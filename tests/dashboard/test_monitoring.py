@@ -123,3 +123,23 @@ def test_next_leader_posts_the_end_of_a_recent_alert(small_run, monkeypatch, tak
     for now in range(10, 300, 10):
         asyncio.run(notifier.post_changes("url", healthy, now >= takeover_time, now))
     assert [call.args for call in post_alerts.call_args_list] == [("url", healthy, "referee")] * post_count
+
+
+@pytest.mark.parametrize("max_ages_s", [[1200.0], [1200.0, 172_800.0]])
+def test_manual_backup_does_not_silence_the_alert_for_a_scheduled_one(small_run, max_ages_s):
+    run = small_run
+    state = run.log.state
+    for max_age_s in max_ages_s:
+        run.log.append_entry(entries.BackupFinished(b"id", state.step, state.last_saved.unix_time, max_age_s))
+    run.save_steps(6)
+    assert "backup" in [alert.kind for alert in run.get_status().alerts]
+
+
+def test_daily_schedule_replaces_a_shorter_one(small_run):
+    state = small_run.log.state
+    for max_age_s in (1200.0, 172_800.0):
+        small_run.log.append_entry(
+            entries.BackupFinished(b"id", state.step, state.last_saved.unix_time, max_age_s, True)
+        )
+    small_run.save_steps(6)
+    assert "backup" not in [alert.kind for alert in small_run.get_status().alerts]

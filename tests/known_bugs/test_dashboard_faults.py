@@ -107,14 +107,3 @@ def test_end_of_a_paused_local_run_is_unknown(run, tmp_path, monkeypatch):
     source = dashboard_source.RemoteStatusSource(Mock(), [], tmp_path)
     source.scenario_times = status.unix_time - 100, status.unix_time + 800
     assert asyncio.run(source.fetch_status()).estimated_end_unix_time is None
-
-
-@pytest.mark.parametrize(
-    "max_ages_s", [[1200.0], pytest.param([1200.0, 172_800.0], marks=mark_open("manual-10: only the latest counts"))]
-)
-def test_manual_backup_does_not_silence_the_alert_for_a_scheduled_one(run, max_ages_s):
-    state = run.log.state
-    for max_age_s in max_ages_s:
-        run.log.append_entry(entries.BackupFinished(b"id", state.step, state.last_saved.unix_time, max_age_s))
-    run.save_steps(6)
-    assert "backup" in list_alert_kinds(run.get_status())

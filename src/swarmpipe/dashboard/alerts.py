@@ -11,7 +11,7 @@ from swarmpipe.dashboard.status import Alert, StageRow
 from swarmpipe.model.layout import count_parameters
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import count_independent
-from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, RunState
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.formatting import format_bytes, format_duration
 
 REFEREE_TIMEOUT_S = 10.0
@@ -98,7 +98,7 @@ def list_alerts(
 def _iterate_backup_alerts(state: RunState) -> Iterator[Alert]:
     """The age ends at the latest step, so a run that saves nothing needs no further backup."""
     latest, points = state.backups.latest, state.progress.steps
-    start_time, max_age_s = (latest.step_unix_time, latest.max_age_s) if latest else (None, DEFAULT_MAX_BACKUP_AGE_S)
+    start_time, max_age_s = latest.step_unix_time if latest else None, state.backups.max_age_s
     if points and (age_s := points[-1].unix_time - (start_time or points[0].unix_time)) > max_age_s:
         subject = f"The latest backup has step {latest.step}, and lacks" if latest else "No backup has"
         yield Alert("backup", f"{subject} the last {format_duration(age_s)} of training", BACKUP_ACTION)

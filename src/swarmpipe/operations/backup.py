@@ -31,7 +31,7 @@ from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import ObjectsReleased
 from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
 from swarmpipe.runlog.lab_records import put_lab_files
-from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, RunState
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.state_writing import delete_replaced_states
 from swarmpipe.runlog.stored_log import fetch_entries, list_last_entry_keys, read_generation, write_marker
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -55,9 +55,7 @@ SHARD_COUNT = 16
 MAX_UNSHARDED_OBJECT_COUNT = 1024
 
 
-def back_up_run(
-    location: RunLocation, destination: str, report: Report, max_age_s: float = DEFAULT_MAX_BACKUP_AGE_S
-) -> int:
+def back_up_run(location: RunLocation, destination: str, report: Report, max_age_s: float | None = None) -> int:
     """Return the latest step of the backup, which holds no key. If it fails, the previous one stays restorable."""
     _check_outside_store(location, destination)
     files, pin = _read_files(location), BackupPin(location.live)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from swarmpipe.operations.client import LiveRun
 from swarmpipe.runlog.entries import BackupAborted, BackupFinished, BackupStarted
 from swarmpipe.runlog.messages import CountEntries
-from swarmpipe.runlog.state import PIN_STEPS, PIN_TIMEOUT_S, RunState
+from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, PIN_STEPS, PIN_TIMEOUT_S, RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
 
 
@@ -38,9 +38,11 @@ class BackupPin:
             thread.join()
             self._commit_entry(self._last_entry)
 
-    def record_success(self, state: RunState, max_age_s: float) -> None:
+    def record_success(self, state: RunState, max_age_s: float | None) -> None:
+        """Only a scheduled backup has max_age_s."""
         if state.last_saved:
-            self._last_entry = BackupFinished(self._backup_id, state.step, state.last_saved.unix_time, max_age_s)
+            schedule = max_age_s or DEFAULT_MAX_BACKUP_AGE_S, max_age_s is not None
+            self._last_entry = BackupFinished(self._backup_id, state.step, state.last_saved.unix_time, *schedule)
 
     def _commit_entry(self, entry: BackupStarted | BackupAborted | BackupFinished) -> bool:
         if self._live is None:

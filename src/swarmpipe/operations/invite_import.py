@@ -1,4 +1,4 @@
-"""Creates an invite for each row of a CSV file whose account has none."""
+"""Creates an invite for each row of a CSV file whose account has no usable one."""
 
 import csv
 import io
@@ -27,7 +27,7 @@ LOCK_DIRECTORY_NAME = "invite-import"
 class ImportResult(NamedTuple):
     written_count: int
     invited_accounts: list[str]  # omitted, because they have an invite with at least the row's limit
-    revoked_accounts: list[str]  # omitted, because all of their invites are revoked
+    revoked_accounts: list[str]  # omitted, because the operator has revoked their invites
 
 
 async def import_invites(
@@ -60,10 +60,10 @@ async def _import_rows(
     invited_accounts, revoked_accounts = [], []
     for row in table.rows:
         existing = usages.get(key := canonicalize_account_name(row.account), [])
-        limits = [usage.invite.max_node_count for usage in existing if not usage.is_revoked]
+        limits = [usage.invite.max_node_count for usage in existing if usage.is_usable]
         if key in undelivered:
             rows.append((row, undelivered.pop(key)))
-        elif existing and not limits and not includes_revoked:
+        elif existing and not (limits or includes_revoked or any(usage.is_outdated for usage in existing)):
             revoked_accounts.append(row.account)
         elif max(limits, default=0) >= row.max_node_count:
             invited_accounts.append(row.account)
@@ -86,7 +86,7 @@ def _read_undelivered_invites(partial_path: Path, usages: dict[str, list[InviteU
     """Return the active invites in the file of an interrupted import, by canonical account name."""
     if not partial_path.exists():
         return {}
-    keys = {item.invite.invite_id: key for key, items in usages.items() for item in items if not item.is_revoked}
+    keys = {item.invite.invite_id: key for key, items in usages.items() for item in items if item.is_usable}
     text = partial_path.read_text("utf-8-sig", errors="replace")
     invites = re.findall(rf"{PREFIX}[\w-]+$", text, re.MULTILINE)
     return {keys[key]: invite for invite in invites if (key := hash_bytes(parse_invite(invite).token)) in keys}

@@ -79,6 +79,8 @@ async def fetch_usages(client: AdminClient) -> list[InviteUsage]:
 def _describe_state(usage: InviteUsage) -> str:
     if usage.is_revoked:
         return "revoked"
+    if usage.is_outdated:
+        return "outdated"
     return "replaced" if usage.is_replaced else "trusted" if usage.invite.is_trusted else "active"
 
 

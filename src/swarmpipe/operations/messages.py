@@ -28,6 +28,11 @@ class InviteUsage(Message, frozen=True):
     node_count: int  # unflagged nodes of its account
     is_revoked: bool
     is_replaced: bool = False
+    is_outdated: bool = False  # Only a restore has made it unusable.
+
+    @property
+    def is_usable(self) -> bool:
+        return not (self.is_revoked or self.is_replaced or self.is_outdated)
 
 
 class Roster(Message, frozen=True):

@@ -279,7 +279,8 @@ class _Restore:
                 await target.delete(key)  # Its weights are lost, and another node may get its node id.
         grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
         revokes_invites = self._predecessor.authority is None
-        data = encode(entry := RunRestored(generation, grant_key, not self._loss_reason, revokes_invites))
+        entry = RunRestored(generation, grant_key, not self._loss_reason, revokes_invites, not self._keeps_address())
+        data = encode(entry)
         entry_key = create_entry_key(generation, archive.read_position(), data).format()
         archive.append_entries(state.entry_count, [data])
         await copy_log(archive, target, generation, state.entry_count if self._is_in_place else 0)
@@ -342,14 +343,18 @@ class _Restore:
             lines.append("The old lab is fenced, and saves nothing more. Stop its processes.")
         return [*lines, self._describe_volunteers()]
 
+    def _keeps_address(self) -> bool:
+        description = self._source.description or self._given.description
+        contacts = description.coordinators if description else []
+        return any((item.host, item.port) in self._run_file.coordinators for item in contacts)
+
     def _describe_volunteers(self) -> str:
-        state, description = self._state, self._source.description or self._given.description
+        state = self._state
         if not self._predecessor.authority or (state.invites and state.revoked_invite_ids.issuperset(state.invites)):
             return "Every invite is revoked. Volunteers need new invites and empty directories."
-        old_addresses = {(item.host, item.port) for item in description.coordinators} if description else set()
         if doubt := self._consequences.get("authority"):
             return doubt
-        if old_addresses.isdisjoint(self._run_file.coordinators):
+        if not self._keeps_address():
             return "No coordinator has its old address, so volunteers need new invites. They keep their directories."
         exception = " Those whose invites are among the loss need new ones." * bool(self._loss_reason)
         return f"Invites and worker directories stay valid, and running workers rejoin by themselves.{exception}"

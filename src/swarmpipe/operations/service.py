@@ -142,7 +142,8 @@ class OperatorService:
             invite = state.invites.read_value(invite_id)
             invite = replace(invite, account=state.accounts.resolve_name(invite.account))
             node_count, is_revoked = len(state.list_active_ids(invite.account)), invite_id in state.revoked_invite_ids
-            invites.append(InviteUsage(invite, node_count, is_revoked, invite_id in state.replaced_invite_ids))
+            is_replaced, is_outdated = invite_id in state.replaced_invite_ids, invite_id in state.outdated_invite_ids
+            invites.append(InviteUsage(invite, node_count, is_revoked, is_replaced, is_outdated))
         node_id, retirement = request.node_id, None
         if generation := state.key_generations.get(node_id):
             retirement = KeysRetired(node_id, generation, state.kept_keys[node_id])

@@ -531,6 +531,7 @@ class RunRestored(BaseEntry, frozen=True):
     grant_public_key: bytes
     is_complete: bool  # False: the former lab may have had later entries, so the run gets a new id
     revokes_invites: bool = False  # The authority that they name has not endorsed the new one.
+    changes_addresses: bool = False  # No coordinator has an address of the former lab, which its invites name.
 
 
 class StepsSkipped(BaseEntry, frozen=True):
@@ -560,6 +561,7 @@ class BackupFinished(BaseEntry, frozen=True):
     step: int  # the latest in the backup
     step_unix_time: float  # of its StepSaved
     max_age_s: float  # A step that is saved this much later raises an alert.
+    is_scheduled: bool = False  # Without it, only a max_age_s other than the default shows a schedule.
 
 
 class FinishRequested(BaseEntry, frozen=True):

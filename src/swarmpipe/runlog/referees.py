@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Callable, Sequence
 
 from swarmpipe.protocol.contact import REFEREE_IDS, Contact
 from swarmpipe.protocol.referee_messages import GetRefereeStatus, RefereeStatus
+from swarmpipe.runlog.client import ATTEMPT_TIMEOUT_S
 from swarmpipe.runlog.lab_directories import RunDescription, format_address
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
@@ -15,6 +17,7 @@ from swarmpipe.transport.endpoint import Endpoint
 
 POLL_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 4.0
+REMOVAL_TIMEOUT_S = ATTEMPT_TIMEOUT_S / 2  # The leader answers the operator within one attempt.
 MIN_STABLE_LINK_S = 2 * SILENCE_TIMEOUT_S  # All processes notice a referee's stop or start within this time.
 
 
@@ -33,6 +36,24 @@ def find_referee_rejection(referees: Sequence[Contact], contact: Contact) -> str
                 f"the referee with index={REFEREE_IDS.index(other.node_id)} has address={address}; "
                 "`swarmpipe admin remove-referee` frees both"
             )
+    return ""
+
+
+async def find_removal_rejection(endpoint: Endpoint, referees: Sequence[Contact], node_id: int) -> str:
+    """Return why the referee with node_id must stay, or "". It asks them, since one may just have stopped."""
+
+    async def check_answer(contact: Contact) -> bool:
+        with contextlib.suppress(UnavailableError):
+            await endpoint.call(contact, GetRefereeStatus(), RefereeStatus, REMOVAL_TIMEOUT_S)
+            return True
+        return False
+
+    answers = await asyncio.gather(*map(check_answer, referees))
+    if len(referees) > 1 and [item.node_id for item in itertools.compress(referees, answers)] == [node_id]:
+        return (
+            f"the referee with index={REFEREE_IDS.index(node_id)} is the only one that answers, and no step is saved "
+            "without one; `swarmpipe status` names the silent ones"
+        )
     return ""
 
 

@@ -65,6 +65,7 @@ class Backups(msgspec.Struct):
     lost_step: int = -1  # The latest incomplete restore discarded everything after this step.
     pin_end_steps: dict[bytes, int] = {}  # by backup id
     latest: entries.BackupFinished | None = None
+    max_age_s: float = DEFAULT_MAX_BACKUP_AGE_S  # of the latest scheduled backup
     min_node_id: int = 0  # A node with a lower id trusts only an authority that has not endorsed the current lab.
 
     @property
@@ -120,6 +121,7 @@ class RunState(msgspec.Struct):
     invites: Table[bytes, InviteRecord] = msgspec.field(default_factory=Table)
     revoked_invite_ids: set[bytes] = set()
     replaced_invite_ids: set[bytes] = set()
+    outdated_invite_ids: set[bytes] = set()  # Only a restore has made them unusable, so an import replaces them.
     lab_settings: LabSettings | None = None  # Until it is set, those of the lab's description apply.
     sealed_webhook: bytes = b""  # of the latest LabSettingsChanged
     signups: Table[str, Signup] = msgspec.field(default_factory=Table)  # by account

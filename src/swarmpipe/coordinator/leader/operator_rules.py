@@ -105,7 +105,7 @@ def _find_import_rejection(state: RunState, entry: entries.InvitesImported) -> s
         for spelling in state.accounts.list_spellings(invite.account)
     }
     for invite in map(state.invites.read_value, state.invites if limits else ()):
-        is_active = invite.invite_id not in state.revoked_invite_ids
+        is_active = not (state.get_invite_rejection(invite.invite_id) or invite.invite_id in state.outdated_invite_ids)
         if is_active and invite.account in limits and invite.max_node_count >= limits[invite.account]:
             return f"another command has just invited account={invite.account!r}; repeat this one"
     return ""

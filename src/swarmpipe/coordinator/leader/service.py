@@ -44,7 +44,7 @@ from swarmpipe.runlog.messages import (
     StagePrepared,
     StageStatus,
 )
-from swarmpipe.runlog.referees import find_referee_rejection, list_referees
+from swarmpipe.runlog.referees import find_referee_rejection, find_removal_rejection, list_referees
 from swarmpipe.runlog.replica import create_rollback
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError, UserError
@@ -358,6 +358,9 @@ class LeaderService:
             return OperateReply(rejection)
         if isinstance(entry, entries.CreditCompensated):
             await self._verdicts.read_verdicts()
+        if isinstance(entry, entries.RefereeRemoved):
+            referees = list_referees(self._lab.description, self._state)
+            fault = await find_removal_rejection(self._endpoint, referees, entry.node_id)
         if isinstance(entry, entries.RollbackRequested):
             archive, step = self._log.replica.archive, entry.step
             if step > self._state.step:

@@ -7,7 +7,7 @@ import msgspec
 from swarmpipe.protocol.account_names import canonicalize_account_name
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.entries import InviteRecord
-from swarmpipe.runlog.state import PIN_STEPS, RunState
+from swarmpipe.runlog.state import DEFAULT_MAX_BACKUP_AGE_S, PIN_STEPS, RunState
 
 
 def reduce_workers(state: RunState, entry: entries.Entry) -> None:
@@ -42,11 +42,13 @@ def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
             state.nodes[entry.node_id] = msgspec.structs.replace(node, **invite_ids)
         case entries.InviteRevoked():
             state.revoked_invite_ids.add(entry.invite_id)
+            state.outdated_invite_ids.discard(entry.invite_id)
             invite = state.invites.get(entry.invite_id)
             if invite and state.accounts.list_invite_ids(invite.account)[-1:] == [entry.invite_id]:
                 state.revoked_accounts.add(canonicalize_account_name(invite.account))
         case entries.AccountRevoked():
-            state.revoked_invite_ids.update(state.accounts.list_invite_ids(entry.account))
+            state.revoked_invite_ids.update(invite_ids := state.accounts.list_invite_ids(entry.account))
+            state.outdated_invite_ids.difference_update(invite_ids)
             state.revoked_accounts.add(canonicalize_account_name(entry.account))
         case entries.SignupRecorded():
             signup = entry.signup
@@ -55,6 +57,7 @@ def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
             state.signups[signup.account], state.signup_queue = signup, entry.queue
             if entry.replaced_invite_id:
                 state.replaced_invite_ids.add(entry.replaced_invite_id)
+                state.outdated_invite_ids.discard(entry.replaced_invite_id)
             _add_invites(state, [entry.invite] if entry.invite else [])
             if entry.public_name:
                 state.accounts.set_public_name(entry.signup.account, entry.public_name)
@@ -93,6 +96,8 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
         case entries.BackupFinished():
             backups.pin_end_steps.pop(entry.backup_id, None)
             backups.latest = entry
+            if entry.is_scheduled or entry.max_age_s != DEFAULT_MAX_BACKUP_AGE_S:
+                backups.max_age_s = entry.max_age_s
         case entries.RunRestored():
             if not entry.is_complete:
                 state.ledger.apply_loss(state.entry_count)
@@ -100,6 +105,8 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
             backups.add_lab(entry.grant_public_key, starts_history=not entry.is_complete)
             backups.generation, backups.pin_end_steps, state.removed_referee_ids = entry.generation, {}, set()
             state.leader_index, state.supervisor_indices, state.supervisor_hosts, state.added_referees = -1, [], [], []
+            if entry.revokes_invites or entry.changes_addresses:
+                state.outdated_invite_ids.update(key for key in state.invites if not state.get_invite_rejection(key))
             if entry.revokes_invites:
                 state.revoked_invite_ids.update(state.invites)
                 backups.min_node_id = state.next_node_id

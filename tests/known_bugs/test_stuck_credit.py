@@ -9,23 +9,9 @@ from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from tests.cli.commands import run_command
 from tests.cli.deployment import Deployment
 from tests.known_bugs.marks import mark_open, require_setup
-from tests.ledger.paying_lab import PayingLab
-from tests.ledger.run_log import close_check, create_restore, open_check
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_held_checks import wait_until_held
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
-
-
-@mark_open("t-operator-6: an escrow has one group of detached lots and checks")
-def test_answer_releases_the_credit_that_a_second_lossy_restore_has_detached(tmp_path, monkeypatch):
-    lab = PayingLab(tmp_path, monkeypatch)
-    for sequence in (1, 2):
-        lab.save_work()
-        lab.record_checks(open_check(100, sequence))
-        lab.append_entry(create_restore(is_complete=False))
-    lab.record_checks(close_check(100, 2))
-    lab.finish_run()
-    assert lab.get_amounts(100) == (2, 2, 0)
 
 
 @pytest.mark.known_bug

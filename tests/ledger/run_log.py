@@ -40,8 +40,10 @@ def complete_check(node_id, sequence, outcome="passed", **fields):
     return [open_check(node_id, sequence), close_check(node_id, sequence, outcome, **fields)]
 
 
-def create_restore(is_complete):
-    return entries.RunRestored(generation=1, grant_public_key=b"", is_complete=is_complete)
+def create_restore(is_complete, separates_holds=True):
+    return entries.RunRestored(
+        generation=1, grant_public_key=b"", is_complete=is_complete, separates_holds=separates_holds
+    )
 
 
 def check_credit_rules(log):

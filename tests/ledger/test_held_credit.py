@@ -151,3 +151,25 @@ def test_compensation_after_a_lossy_restore_omits_the_escrow_behind_a_routine_ch
     assert held_credit > 2 and lab.compensate()
     assert get_columns(lab, 100)["compensation"] == (held_credit if is_overdue else 2)
     assert not lab.compensate() and not check_credit_rules(lab)
+
+
+def test_answer_releases_the_credit_that_a_second_lossy_restore_has_detached(tmp_path, monkeypatch):
+    lab = PayingLab(tmp_path, monkeypatch)
+    for sequence in (1, 2):
+        lab.save_work()
+        lab.record_checks(open_check(100, sequence))
+        lab.append_entry(create_restore(is_complete=False))
+    lab.record_checks(close_check(100, 2))
+    lab.finish_run()
+    assert lab.get_amounts(100) == (2, 2, 0)
+
+
+def test_lossy_restores_of_an_earlier_release_keep_their_credit_in_one_group(tmp_path, monkeypatch):
+    lab = PayingLab(tmp_path, monkeypatch)
+    for sequence in (1, 2):
+        lab.save_work()
+        lab.record_checks(open_check(100, sequence))
+        lab.append_entry(create_restore(is_complete=False, separates_holds=False))
+    lab.record_checks(close_check(100, 2))
+    lab.finish_run()
+    assert lab.get_amounts(100) == (0, 4, 0)

@@ -21,6 +21,13 @@ def get_deterrent_rate(stake: float, credit: float) -> float:
     return min(1.0, DETERRENCE_FACTOR * credit / (stake + credit))
 
 
+class DetachedGroup(msgspec.Struct, array_like=True, gc=False):
+    """Pending credit outside the queue of an escrow, until all checks of check_ids have passed."""
+
+    lots: list[Lot]
+    check_ids: list[bytes]
+
+
 class Escrow(msgspec.Struct, array_like=True, gc=False):
     """One node's credit that is not final. Each method returns the transfers that it made.
 
@@ -40,8 +47,11 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
     flagged_lots: list[Lot] | None = None  # While the node is flagged: the credit that an overturn returns.
     forfeited_credit: int = 0  # Void credit that no overturn returns, and that no compensation has paid.
     unverified_credit: int = 0  # Likewise, of the state "unverified".
-    detached_lots: list[Lot] = []  # Pending credit outside the queue, until all checks of detached_ids have passed.
-    detached_ids: list[bytes] = []
+    detached_groups: list[DetachedGroup] = []  # of the restores that have lost entries, oldest first
+
+    @property
+    def detached_lots(self) -> list[Lot]:
+        return [lot for group in self.detached_groups for lot in group.lots]
 
     @property
     def detached_credit(self) -> int:
@@ -74,16 +84,19 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
 
     def remove_hold(self, check_id: bytes) -> None:
         self.holds.pop(check_id, None)
-        if check_id in self.detached_ids:
-            self.detached_ids.remove(check_id)
-            if not self.detached_ids:
-                self._add_lots(self._take_detached_lots(), "pending")
+        for group in [group for group in self.detached_groups if check_id in group.check_ids]:
+            group.check_ids.remove(check_id)
+            if not group.check_ids:
+                self.detached_groups.remove(group)
+                self._add_lots(group.lots, "pending")
 
-    def detach_holds(self) -> None:
+    def detach_holds(self, is_separate: bool) -> None:
         """Let the open checks hold only the present credit, because even an honest node may be unable to answer."""
         if self.holds:
-            self.detached_lots += self._take_lots()
-            self.detached_ids += self.holds
+            if is_separate or not self.detached_groups:
+                self.detached_groups.append(DetachedGroup([], []))
+            self.detached_groups[-1].lots += self._take_lots()
+            self.detached_groups[-1].check_ids += self.holds
             self.holds = {}
 
     def confirm_update(self, sequence: int) -> None:
@@ -159,7 +172,7 @@ class Escrow(msgspec.Struct, array_like=True, gc=False):
         return lots
 
     def _take_detached_lots(self) -> list[Lot]:
-        lots, self.detached_lots, self.detached_ids = self.detached_lots, [], []
+        lots, self.detached_groups = self.detached_lots, []
         return lots
 
     def _create_transfers(

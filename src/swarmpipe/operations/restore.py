@@ -279,7 +279,14 @@ class _Restore:
                 await target.delete(key)  # Its weights are lost, and another node may get its node id.
         grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
         revokes_invites = self._predecessor.authority is None
-        entry = RunRestored(generation, grant_key, not self._loss_reason, revokes_invites, not self._keeps_address())
+        entry = RunRestored(
+            generation,
+            grant_key,
+            not self._loss_reason,
+            revokes_invites,
+            not self._keeps_address(),
+            separates_holds=True,
+        )
         data = encode(entry)
         entry_key = create_entry_key(generation, archive.read_position(), data).format()
         archive.append_entries(state.entry_count, [data])

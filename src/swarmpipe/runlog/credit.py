@@ -10,7 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from swarmpipe.config.run import RunConfig
-from swarmpipe.ledger.escrow import Escrow
+from swarmpipe.ledger.escrow import DetachedGroup, Escrow
 from swarmpipe.ledger.lots import PackedLots, sum_credit
 from swarmpipe.ledger.payouts import PayoutBook
 from swarmpipe.ledger.transfers import Totals, Transfer
@@ -227,11 +227,11 @@ class Ledger(msgspec.Struct):
                     sorted(self.holding_ids, key=lambda node_id: self.read_balance(node_id).last_work_step)
                 )
 
-    def apply_loss(self, entry_index: int) -> None:
+    def apply_loss(self, entry_index: int, separates_holds: bool) -> None:
         """A restore lacks later entries. They may have had payouts, and have released the evidence of open checks."""
         self.payouts.record_loss(entry_index)
         for node_id in sorted(self.audited_ids):
-            self._open_balance(node_id).escrow.detach_holds()
+            self._open_balance(node_id).escrow.detach_holds(separates_holds)
 
     def record_training_time(self, training_s: float) -> None:
         """Call it before each apply_step."""
@@ -452,6 +452,7 @@ class Ledger(msgspec.Struct):
         for lot in imported.pending_lots:
             lots.append_lot(lot)
         balance.pass_count, balance.disputed_sequences = imported.pass_count, imported.disputed_sequences
+        held_lots = list(map(copy.copy, imported.held_lots))
         balance.escrow = Escrow(
             imported.node_id,
             lots,
@@ -464,6 +465,5 @@ class Ledger(msgspec.Struct):
             flagged_lots=list(map(copy.copy, imported.flagged_lots)) if balance.is_flagged else None,
             forfeited_credit=imported.forfeited_credit,
             unverified_credit=imported.unverified_credit,
-            detached_lots=list(map(copy.copy, imported.held_lots)),
-            detached_ids=[IMPORTED_CHECK_ID] if imported.held_lots else [],
+            detached_groups=[DetachedGroup(held_lots, [IMPORTED_CHECK_ID])] if held_lots else [],
         )

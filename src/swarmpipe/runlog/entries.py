@@ -532,6 +532,7 @@ class RunRestored(BaseEntry, frozen=True):
     is_complete: bool  # False: the former lab may have had later entries, so the run gets a new id
     revokes_invites: bool = False  # The authority that they name has not endorsed the new one.
     changes_addresses: bool = False  # No coordinator has an address of the former lab, which its invites name.
+    separates_holds: bool = False  # The credit that it detaches does not wait for the checks of an earlier loss.
 
 
 class StepsSkipped(BaseEntry, frozen=True):

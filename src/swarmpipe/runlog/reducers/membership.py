@@ -100,7 +100,7 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
                 backups.max_age_s = entry.max_age_s
         case entries.RunRestored():
             if not entry.is_complete:
-                state.ledger.apply_loss(state.entry_count)
+                state.ledger.apply_loss(state.entry_count, entry.separates_holds)
                 backups.lost_step = state.step
             backups.add_lab(entry.grant_public_key, starts_history=not entry.is_complete)
             backups.generation, backups.pin_end_steps, state.removed_referee_ids = entry.generation, {}, set()

@@ -47,8 +47,8 @@ def reduce_accounts(state: RunState, entry: entries.Entry) -> None:
             if invite and state.accounts.list_invite_ids(invite.account)[-1:] == [entry.invite_id]:
                 state.revoked_accounts.add(canonicalize_account_name(invite.account))
         case entries.AccountRevoked():
-            state.revoked_invite_ids.update(invite_ids := state.accounts.list_invite_ids(entry.account))
-            state.outdated_invite_ids.difference_update(invite_ids)
+            state.revoked_invite_ids.update(revoked_ids := state.accounts.list_invite_ids(entry.account))
+            state.outdated_invite_ids.difference_update(revoked_ids)
             state.revoked_accounts.add(canonicalize_account_name(entry.account))
         case entries.SignupRecorded():
             signup = entry.signup

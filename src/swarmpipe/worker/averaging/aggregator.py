@@ -20,7 +20,6 @@ from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement
 from swarmpipe.runtime.arrays import Floats
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
-from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
 from swarmpipe.storage.spill import BATCH_BYTES
 from swarmpipe.transport.hedging import call_first_available
@@ -65,7 +64,7 @@ class Aggregator:
         self._fetches: dict[int, asyncio.Task[None]] = {}  # of the parent states, by tile index
         self._slots = asyncio.Semaphore(CONCURRENT_TILE_COUNT)
         self._publications: list[Publish] = []
-        self._publication_changes = Notifier()
+        self._publication_events = [asyncio.Event() for _ in self._tiles]  # by position in _publications
 
     async def run(self, on_published: Callable[[Publish], None]) -> None:
         context, plan = self._context, self._plan
@@ -79,8 +78,8 @@ class Aggregator:
             async with self._slots:
                 publication = Publish(plan.round_id, closed.tile_index, await self._aggregate_tile(closed))
                 await self._add_batch(BATCH_BYTES)
+            self._publication_events[len(self._publications)].set()
             self._publications.append(publication)
-            self._publication_changes.notify()
             on_published(publication)
 
         moved_tiles = (tile for tile in self._tiles if plan.tiles[tile.index].source_ids)
@@ -204,10 +203,6 @@ class Aggregator:
         await asyncio.gather(*(self._publish_tiles(item, item.node_id in deferred_ids) for item in receivers))
 
     async def _publish_tiles(self, contact: Contact, is_deferred: bool) -> None:
-        async def wait_until_ready(position: int) -> None:
-            required_count = len(self._tiles) if is_deferred else position + 1
-            await self._publication_changes.wait_until(lambda: len(self._publications) >= required_count)
-
         sent_positions: set[int] = set()
 
         async def select_publication(_: int) -> Publish:
@@ -225,7 +220,7 @@ class Aggregator:
             message_count=len(self._tiles),
             mean_message_bytes=int(mean_size * self._context.config.optimizer.published_bits / 8),
             create_message=select_publication,
-            wait_until_ready=wait_until_ready,
+            wait_until_ready=lambda position: self._publication_events[-1 if is_deferred else position].wait(),
         )
         await self._sender.send(transfer)
 

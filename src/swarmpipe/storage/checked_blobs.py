@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, Chunk, hash_bytes
+from swarmpipe.protocol.encoding import encode
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.storage import files
 from swarmpipe.storage.blob_directory import BlobDirectory, read_table, suppress_read_errors
@@ -39,6 +40,7 @@ class CheckedBlobDirectory(BlobDirectory):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self._check_results: dict[bytes, tuple[FileVersion, bool]] = {}  # by root: whether that version was intact
+        self._passed_keys: set[tuple[bytes, bytes, bytes]] = set()  # of small blobs; see _verify_data
 
     def contains(self, root: bytes) -> bool:
         """Return whether the file's table is valid, and no read has found its chunks damaged."""
@@ -75,10 +77,9 @@ class CheckedBlobDirectory(BlobDirectory):
 
             if sum(chunk_sizes) <= MAX_HEAP_BYTES:
                 data = reader.read_range(offset, sum(chunk_sizes))
-                chunks = split_buffer(data or b"", 0, chunk_sizes)
-                is_intact = data is not None and (not hash_chunk or b"".join(map(hash_chunk, chunks)) == digests)
-                self._check_results[root] = version, is_intact
-                return Blob(chunks, digests) if is_intact else None
+                blob = None if data is None else self._verify_data(data, chunk_sizes, digests, hash_chunk)
+                self._check_results[root] = version, blob is not None
+                return blob
             groups = _ChunkGroups(reader, offset, chunk_sizes, digests, hash_chunk, record_damage)
             if hash_chunk and not (trusts_cache and self._check_results.get(root) == (version, True)):
                 try:
@@ -88,6 +89,18 @@ class CheckedBlobDirectory(BlobDirectory):
                 self._check_results[root] = version, True
             return Blob(ComputedChunks(len(chunk_sizes), groups.read_chunk), digests)
         return None
+
+    def _verify_data(
+        self, data: bytes, chunk_sizes: Sequence[int], digests: bytes, hash_chunk: ChunkHasher | None
+    ) -> Blob | None:
+        """A worker checks its files every few seconds. Data that has passed needs one hash, not one for each chunk."""
+        view, offsets = memoryview(data), list(accumulate(chunk_sizes, initial=0))
+        blob = Blob(ComputedChunks(len(chunk_sizes), lambda index: view[offsets[index] : offsets[index + 1]]), digests)
+        if hash_chunk and (key := (blob.root, hash_bytes(encode(offsets)), hash_bytes(data))) not in self._passed_keys:
+            if b"".join(map(hash_chunk, blob.chunks)) != digests:
+                return None
+            self._passed_keys.add(key)
+        return blob
 
 
 class _ChunkReader:

@@ -78,6 +78,7 @@ class Collecting:
     digests: dict[int, bytes]  # by the index of each tile that has an update
     awaited_indices: set[int] = field(default_factory=set)
     unvalidated: dict[int, bytes] = field(default_factory=dict)  # the payloads for the next ValidateTiles
+    unvalidated_size: int = 0  # their parameters
     report_time: float | None = None  # it is set when fetching begins
 
 
@@ -232,6 +233,7 @@ class RoundMachine:
             phase.awaited_indices.remove(index)
             if index not in self._validities:
                 phase.unvalidated[index] = payload
+                phase.unvalidated_size += self._layout.tiles[index].size
 
     def _advance_gathering(self, phase: Gathering, now: float) -> list[Effect]:
         awaited_bytes = sum(
@@ -241,13 +243,13 @@ class RoundMachine:
         phase.deadline.record_progress(now, phase.input_bytes, awaited_bytes, phase.own_input_bytes)
         effects: list[Effect] = []
         for position, index in enumerate(self.own_indices):
-            if index not in phase.inputs:
-                continue
+            if index not in phase.inputs or (self.wake_time < math.inf and phase.awaited_ids[index]):
+                continue  # No incomplete tile closes before an earlier one.
             # Tiles arrive in order. The first ones need no margin, and are published while the last ones use theirs.
             later_share = (len(self.own_indices) - 1 - position) / max(1, len(self.own_indices) - 1)
             close_time = phase.deadline.get_time(MARGIN_RATIO - later_share * (MARGIN_RATIO - 1))
             if phase.awaited_ids[index] and now < close_time:
-                self.wake_time = min(self.wake_time, close_time)
+                self.wake_time = close_time
             else:
                 del phase.awaited_ids[index]
                 effects.append(AggregateTile(index, [item for _, item in sorted(phase.inputs.pop(index).items())]))
@@ -262,10 +264,9 @@ class RoundMachine:
             if now >= self.wake_time or not any(map(self._is_sent_directly, awaited_indices)):
                 phase.report_time = now + FETCH_FRACTION * (now - self._start_time) + GRACE_S
                 effects += [FetchTile(index, phase.digests[index]) for index in sorted(awaited_indices)]
-        batch_size = sum(self._layout.tiles[index].size for index in phase.unvalidated)
-        if batch_size >= (VALIDATION_BATCH_SIZE if phase.report_time is None else 1):
+        if phase.unvalidated_size >= (VALIDATION_BATCH_SIZE if phase.report_time is None else 1):
             effects.append(ValidateTiles(phase.unvalidated))
-            phase.unvalidated = {}
+            phase.unvalidated, phase.unvalidated_size = {}, 0
         if phase.report_time is None:
             return effects
         if not awaited_indices and all(map(self._validities.get, phase.digests)):

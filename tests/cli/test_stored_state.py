@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import json
 import shutil
 import signal
@@ -9,15 +10,22 @@ import signal
 import pytest
 
 from swarmpipe.runlog import follower, replica, state_writing
-from swarmpipe.runlog.entries import RunRestored
-from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME
-from swarmpipe.runlog.replica import Replay
+from swarmpipe.runlog.entries import ObjectsReleased, RunRestored
+from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
+from swarmpipe.runlog.lab_records import put_lab_record
+from swarmpipe.runlog.replica import Replay, read_saves
 from swarmpipe.runlog.state_format import STATE_MANIFEST_PREFIX, STATE_PREFIX
-from swarmpipe.runlog.state_writing import put_state
+from swarmpipe.runlog.state_writing import delete_replaced_states, put_state
+from swarmpipe.runlog.stored_log import get_record_key
+from swarmpipe.runtime.event_loop import run_event_loop
 from swarmpipe.storage.archive import Archive
-from tests.cli.commands import run_command
+from swarmpipe.store import locations
+from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.cli.stored_lab import StoredLab, read_state, use_store
+from tests.cli.test_restore_proof import URL, set_store
+from tests.ledger.run_log import complete_check
+from tests.runlog.stored_history import CountingStore
 
 EXPORT_OPTIONS = [(), ("--accounts",), ("--from-step=2", "--to-step=3"), ("--hops",), ("--transfers", "--to-step=3")]
 
@@ -26,9 +34,9 @@ EXPORT_OPTIONS = [(), ("--accounts",), ("--from-step=2", "--to-step=3"), ("--hop
 def create_lab(tmp_path, dataset):
     with contextlib.ExitStack() as stack:
 
-        def create(name="run"):
+        def create(name="run", **values):
             (tmp_path / name).mkdir()
-            return StoredLab(tmp_path / name, dataset, stack)
+            return StoredLab(tmp_path / name, dataset, stack, **values)
 
         yield create
 
@@ -90,6 +98,74 @@ def test_replayed_entries_of_a_restore_and_of_a_command_do_not_grow_with_the_his
     monkeypatch.undo()
     assert len(counts["export", 5]) == len(counts["export", 500]) == 6
     assert len(counts["restore", 5]) == len(counts["restore", 500])
+
+
+def test_export_of_a_period_replays_from_a_milestone(create_lab, monkeypatch):
+    monkeypatch.setattr(state_writing, "MILESTONE_ENTRY_COUNT", 40)
+    lab, steps, apply_entry = create_lab(), [], replica.apply_entry
+    lab.create_weights = lambda _, weights=tuple(lab.create_weights(0)): weights  # noqa: B008
+    for step in range(1, 61):
+        lab.record_checks(*complete_check(100, lab.sequences.get(100, 0) + 16))  # 16 steps before its save
+        lab.save_step(lab.create_work(100, [2]), lab.create_work(101, [1]))
+        if step % 4 == 0:
+            store_state(lab)
+            use_store(lab.coordinators[0], lambda store: delete_replaced_states(store, lab.state))
+    lab.back_up()
+    assert len(use_store(lab.backup, lambda store: store.list_keys(STATE_MANIFEST_PREFIX))) < 12
+    for option, first_step in itertools.product(["--hops", "--transfers"], (46, 51)):
+        options = option, "--from-step", first_step, "--to-step", first_step + 1
+        expected = run_command("ledger", "export", lab.directory, *options)
+        with monkeypatch.context() as patch:
+            patch.setattr(replica, "apply_entry", lambda *values: (steps.append(values[0].step), apply_entry(*values)))
+            assert run_command("ledger", "export", lab.backup, *options) == expected
+        assert len(expected.splitlines()) > 2 and ("replayed" in expected or option == "--transfers")
+    assert min(steps) > 12
+
+
+def move_to_bucket(lab, url):
+    set_store(lab, url)
+    lab.write_stores()
+    run_command(*lab.get_restore_command(source=lab.lab, name="moved"))
+    run_event_loop(put_lab_record(locations.S3Store(url), LabDirectory.open(lab.root / "moved/coordinator-0")))
+
+
+def test_reads_of_a_restore_within_a_bucket_do_not_grow_with_the_history(create_lab, monkeypatch):
+    buckets, get_counts = collections.defaultdict(CountingStore), []
+    monkeypatch.setattr(locations, "S3Store", buckets.__getitem__)
+    for step_count in (2, 200):
+        lab, url = create_lab(str(step_count), snapshot_steps=2), f"s3://bucket/{step_count}"
+        lab.write_stores()
+        lab.create_weights = lambda _: []  # as if the store had released these steps
+        for _ in range(step_count - 1):
+            lab.save_step()
+        lab.write_stores()
+        del lab.create_weights
+        lab.save_step()
+        lab.append_entry(ObjectsReleased([[(step_count, step_count)]] * 2, []))
+        store_state(lab)
+        move_to_bucket(lab, url)
+        buckets[url].request_counts.clear()
+        assert "with every entry" in run_command(*lab.get_restore_command(source=url), "--yes")
+        get_counts.append([buckets[url].request_counts["get", prefix] for prefix in ("log", "records", "states")])
+        assert read_state(url).step == step_count
+    assert get_counts[0] == get_counts[1]
+
+
+@pytest.mark.parametrize("prefix", ["log/", "records/"])
+def test_restore_within_a_bucket_repairs_or_refuses_a_loss_before_the_stored_state(create_lab, monkeypatch, prefix):
+    monkeypatch.setattr(locations, "S3Store", collections.defaultdict(CountingStore).__getitem__)
+    (lab := create_lab()).save_work()
+    lab.save_work()
+    store_state(lab)
+    move_to_bucket(lab, URL)
+    objects, (save,) = locations.S3Store(URL).objects, read_saves(lab.archive, range(1, 2))
+    keys = sorted(key for key in objects if key.startswith(prefix))
+    data = objects.pop(key := keys[1] if prefix == "log/" else get_record_key(save.record_digests[0]))
+    command = *lab.get_restore_command(source=URL), "--yes"
+    if prefix == "log/":  # The stored state has a copy of each entry.
+        assert f"Repaired {key}" in run_command(*command) and objects[key] == data
+    else:
+        assert f"the store lacks {key}" in get_error(*command)
 
 
 def shorten_state_interval():

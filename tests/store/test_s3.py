@@ -13,6 +13,7 @@ import psutil
 import pytest
 
 from swarmpipe.data.writer import write_dataset
+from swarmpipe.operations import store_check
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage import s3_client
@@ -130,6 +131,17 @@ async def test_limited_listings_skip_no_key_that_the_server_lists_late(server, u
     store, keys = S3Store(url, server.environment), ["e/a-weights/0", "e/a-weights/1", "e/a/0", "e/a/1", "e/b/0"]
     await map_concurrently(lambda key: store.put(key, b""), keys)
     assert [(await store.list_keys("e/", key, 1))[0] for key in ["", *keys[:-1]]] == keys
+
+
+@run_async
+async def test_listing_skips_the_pages_of_the_log_and_no_other_key(server, url, monkeypatch):
+    monkeypatch.setattr(store_check, "PAGE_KEY_COUNT", 2)
+    store, other_keys = S3Store(url, server.environment), ["a/1", "log0/1", "missing/1", "states/a/1", "steps/1"]
+    skipped_keys = [f"{prefix}/0{index}/a-{index}" for prefix in ("log", "records") for index in range(9)]
+    await map_concurrently(lambda key: store.put(key, b""), other_keys + skipped_keys)
+    with mock.patch.object(store, "list_keys", wraps=store.list_keys) as list_keys:
+        assert await store_check._list_keys_outside(store, ("log/", "records/")) == other_keys
+    assert list_keys.call_count == 5
 
 
 def test_corpus_in_a_bucket_gives_the_dataset_of_its_local_copy(server, url, tmp_path, monkeypatch):

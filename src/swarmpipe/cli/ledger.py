@@ -193,20 +193,22 @@ def print_rows(rows: "Sequence[Row]", row_type: "type[Row]", row_format: str) ->
 
 @suspend_garbage_collection()  # collections would take three quarters of the time to load the state
 def run_export(arguments: argparse.Namespace) -> None:
+    from swarmpipe.operations.period_replay import prepare_replay
     from swarmpipe.reports.formats import write_rows
     from swarmpipe.reports.statements import AccountRow, NodeRow, sum_by_account
 
     location = get_run_location(arguments)
-    archive = location.open_archive(copies_records=arguments.hops or arguments.transfers)
+    archive = location.open_archive()
     statements = load_statements(location, archive)
     period = get_payout_period(arguments, statements)
     if arguments.before:
         record_period_end(location, statements, arguments.before)
+    start = prepare_replay(location, statements, period) if arguments.hops or arguments.transfers else None
     if arguments.hops:
         from swarmpipe.reports.hop_batches import LocatedHopRow, locate_hops  # It imports numpy.
         from swarmpipe.reports.hops import iterate_hops
 
-        hops = iterate_hops(archive, period)
+        hops = iterate_hops(archive, period, start)
         rows = locate_hops(
             hops, statements.state, lambda: (location.load_description().dataset, location.load_keyring()), print_notice
         )
@@ -214,7 +216,7 @@ def run_export(arguments: argparse.Namespace) -> None:
     elif arguments.transfers:
         from swarmpipe.reports.hops import TransferRow, iterate_transfers
 
-        write_rows(iterate_transfers(archive, period), TransferRow, arguments.format, sys.stdout)
+        write_rows(iterate_transfers(archive, period, start), TransferRow, arguments.format, sys.stdout)
     elif arguments.accounts:
         print_rows(sum_by_account(statements.compute_node_rows(period)), AccountRow, arguments.format)
     else:

@@ -9,6 +9,7 @@ from swarmpipe.config.types import Count, Positive
 
 ACTIVATION_CHUNK_ROWS = 32
 MAX_CONTEXT_ROWS = 512  # as in native/tensor_format.h
+MAX_STALENESS = 16
 
 
 class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
@@ -19,7 +20,7 @@ class PipelineConfig(msgspec.Struct, frozen=True, kw_only=True):
     noise_gradient_gain: Annotated[float, Meta(ge=0, le=4)] = 0.0
     # The RMS of the noise that a replica adds to a received gradient of unit RMS. With 0, zeros make a paid hop cheap.
     gradient_dither: Annotated[float, Meta(ge=0, le=1 / 16)] = 0.0  # create_config sets GRADIENT_DITHER
-    max_staleness: Annotated[int, Meta(ge=1, le=16)] = 2
+    max_staleness: Annotated[int, Meta(ge=1, le=MAX_STALENESS)] = 2
     successor_count: Annotated[int, Meta(ge=1, le=32)] = 6
     # The window allows this ratio of a microbatch's queueing time to its service time. None selects 2, or 1 for
     # passes in chunks, whose jobs and waits are shorter; journal/window.md.

@@ -40,6 +40,7 @@ from swarmpipe.runlog.entries import PeriodClosed, RunCreated, RunRestored
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.replica import update_archive
+from swarmpipe.runlog.state_format import RECORDS_KIND
 from swarmpipe.runlog.stored_log import (
     check_generation,
     create_entry_key,
@@ -215,6 +216,7 @@ class _Restore:
         damaged_keys = [key for item in sources for key in await copy_objects(item.store, self._target, self._report)]
         copies = [self._given.store] * (self._given is not self._source)
         repairable_keys = {key for store in copies * self._is_in_place for key in await store.list_keys("")}
+        skipped_count = max((item.stop for item in self._archive.list_pending_ranges(RECORDS_KIND)), default=0)
         return await verify_store(
             self._target,
             self._archive,
@@ -222,6 +224,7 @@ class _Restore:
             copies if self._is_in_place else [self._source.store, *copies],
             self._report,
             entry_count=state.entry_count if self._is_in_place else 0,
+            listed_entry_count=skipped_count if self._is_in_place else 0,
             damaged_keys=damaged_keys,
             select_keys=lambda keys: [key for key in keys if key in repairable_keys or not self._is_in_place],
         )

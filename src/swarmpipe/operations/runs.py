@@ -124,11 +124,8 @@ class RunLocation:
             raise UserError(f"{self.name} holds no coordinator's log")
         archive = self._open_longest_archive() if self.archive_paths else None
         if archive and not self.store_location:
-            if copies_records and archive.has_pending_ranges():
-                archive.close()
-                raise UserError(
-                    f"{archive.path} has not copied all earlier records yet; give the lab or a backup as RUN"
-                )
+            if copies_records:
+                require_records(archive)
             return archive
         return _run_in_thread(self._complete_archive(archive, copies_records))
 
@@ -177,6 +174,12 @@ class RunLocation:
             return False
         lab = LabDirectory.open(Path(self.name))
         return lab.role in ("referee", "supervisor") or len(lab.description.coordinators) > 1
+
+
+def require_records(archive: Archive) -> None:
+    """Raises UserError if archive needs its store for earlier records."""
+    if archive.has_pending_ranges():
+        raise UserError(f"{archive.path} has not copied all earlier records yet; give the lab or a backup as RUN")
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:

@@ -21,9 +21,11 @@ from swarmpipe.runlog.entries import ObjectsReleased, StepSaved
 from swarmpipe.runlog.replica import read_stored_object
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.stored_log import DIRECTORY_ENTRY_COUNT, RECORD_PREFIX, find_entry_keys, get_record_key
+from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import LostObjectError, Store, require_object
 from swarmpipe.store.blobs import get_file_name, is_first_part, select_whole_files
+from swarmpipe.store.messages import PAGE_KEY_COUNT
 from swarmpipe.store.releases import fetch_latest_index, get_build_key
 from swarmpipe.verification.evidence_keys import get_evidence_name
 
@@ -75,19 +77,23 @@ async def verify_store(
     report: Callable[[str], None],
     *,
     entry_count: int,
+    listed_entry_count: int = 0,
     damaged_keys: Iterable[str] = (),
     select_keys: Callable[[list[str]], list[str]] = list,
 ) -> Verification:
     """Read store, and replace each lost object from sources or archive. Raises UnavailableError if it cannot tell.
 
     It reads the first entry_count entries, every stage record of archive, the latest step, and select_keys of the other
-    objects. damaged_keys is the result of copy_objects, which must have run for each of sources.
+    objects. damaged_keys is the result of copy_objects, which must have run for each of sources. The first
+    listed_entry_count entries and their records count among the other objects, provided that store lists them.
     """
     verifier = _Verifier(store, archive, sources, report)
     log_keys, saved_steps, evidence_names = await _list_log_keys(store, archive, state, entry_count)
-    if lost_keys := await verifier.repair_objects(log_keys):
+    listed_keys = await _select_listed_keys(store, [key for index, key in log_keys if index < listed_entry_count])
+    skipped_keys = set(listed_keys).difference(select_keys(listed_keys))
+    if lost_keys := await verifier.repair_objects([key for _, key in log_keys if key not in skipped_keys]):
         return Verification(f"its log needs {len(lost_keys)} lost objects: {verifier.errors[lost_keys[0]]}")
-    other_keys = [key for key in await store.list_keys("") if not key.startswith((*UNCOPIED_PREFIXES, RECORD_PREFIX))]
+    other_keys = await _list_keys_outside(store, (*UNCOPIED_PREFIXES, RECORD_PREFIX))
     await verifier.repair_objects([*damaged_keys, *select_keys(other_keys)])
     result = Verification()
     for stage_index in range(len(state.stages)) if saved_steps else ():
@@ -188,6 +194,22 @@ class _Verifier:
         return data
 
 
+async def _select_listed_keys(store: Store, keys: list[str]) -> list[str]:
+    prefixes = sorted({f"{get_file_name(key)}/" for key in keys})
+    listed_keys = set[str]().union(*await map_concurrently(store.list_keys, prefixes))
+    return [key for key in keys if key in listed_keys]
+
+
+async def _list_keys_outside(store: Store, prefixes: tuple[str, ...]) -> list[str]:
+    """It lists at most one page under each of prefixes, which can have millions of keys."""
+    keys, start_after = list[str](), ""
+    while page := await store.list_keys("", start_after, PAGE_KEY_COUNT):
+        keys += [key for key in page if not key.startswith(prefixes)]
+        # "~" exceeds every character of a key, and S3Store drops the last one from its offset.
+        start_after = max([page[-1], *(f"{prefix}~~" for prefix in prefixes if page[-1].startswith(prefix))])
+    return keys
+
+
 async def _list_build_names(store: Store) -> set[str]:
     """Return the files of the release that is served."""
     with contextlib.suppress(LostObjectError):  # The backup whose shard has the index repairs or reports it.
@@ -198,17 +220,18 @@ async def _list_build_names(store: Store) -> set[str]:
 
 async def _list_log_keys(
     store: Store, archive: Archive, state: RunState, entry_count: int
-) -> tuple[list[str], list[int], set[str]]:
-    """Return the keys of the first entry_count entries and all stage records, the saved steps and kept evidence."""
-    keys, steps = list[str](), list[int]()
+) -> tuple[list[tuple[int, str]], list[int], set[str]]:
+    """Return (entry index, key) of the first entry_count entries and all records, the saved steps and kept evidence."""
+    keys, steps = list[tuple[int, str]](), list[int]()
     evidence_names = {get_evidence_name(flag.evidence_id) for flag in list_kept_flags(state)}
     for start in range(0, state.entry_count, DIRECTORY_ENTRY_COUNT):
         entries = archive.read_entries(start, min(DIRECTORY_ENTRY_COUNT, state.entry_count - start))
         if stored_entries := entries[: max(0, entry_count - start)]:
-            keys += await find_entry_keys(store, state.backups.generation, archive.read_position(start), stored_entries)
-        for entry in map(decode_entry, entries):
+            position = archive.read_position(start)
+            keys += enumerate(await find_entry_keys(store, state.backups.generation, position, stored_entries), start)
+        for index, entry in enumerate(map(decode_entry, entries), start):
             if isinstance(entry, StepSaved):
-                keys += map(get_record_key, entry.record_digests)
+                keys += [(index, get_record_key(digest)) for digest in entry.record_digests]
                 steps.append(entry.step)
             elif isinstance(entry, ObjectsReleased):
                 evidence_names.difference_update(entry.names)

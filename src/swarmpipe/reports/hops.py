@@ -62,23 +62,25 @@ class UpdateStates:
         return self._states[node_id].get(sequence, FINAL_STATE)
 
 
-def iterate_transfers(archive: Archive, period: Period) -> Iterator[TransferRow]:
-    indices = Statements(archive).find_entries(period)
-    for state in islice(iterate_states(archive), indices.start, indices.stop):
+def iterate_transfers(archive: Archive, period: Period, start: RunState | None = None) -> Iterator[TransferRow]:
+    """start is a state before period, which this mutates."""
+    indices, offset = Statements(archive).find_entries(period), start.entry_count if start else 0
+    for state in islice(iterate_states(archive, start), indices.start - offset, indices.stop - offset):
         for item in state.ledger.entry_transfers:
             index, credit = state.entry_count - 1, item.credit
             yield TransferRow(index, state.step, item.node_id, item.source, item.target, credit, item.reason)
 
 
-def iterate_hops(archive: Archive, period: Period = WHOLE_RUN) -> Iterator[HopRow]:
+def iterate_hops(archive: Archive, period: Period = WHOLE_RUN, start: RunState | None = None) -> Iterator[HopRow]:
     """Yield the hops saved in period, in log order, with their states at its end.
 
-    A first pass finds the states, so that the hops are never all in memory.
+    A first pass finds the states, so that the hops are never all in memory. It mutates start, a state from before any
+    audit of the period's updates.
     """
-    state: RunState | None = None
+    state = start
     update_states, passes = UpdateStates(), set[tuple[int, int]]()
     indices = range(archive.count_entries()) if period == WHOLE_RUN else Statements(archive).find_entries(period)
-    for state in islice(iterate_states(archive), indices.stop):
+    for state in islice(iterate_states(archive, start), indices.stop - (start.entry_count if start else 0)):
         if state.entry_count > indices.start:
             update_states.apply_transfers(state.ledger.entry_transfers)
         passes.update(state.ledger.entry_passes)

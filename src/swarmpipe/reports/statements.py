@@ -193,10 +193,9 @@ def require_period(state: RunState | None, period: Period) -> RunState:
     return state
 
 
-def iterate_states(archive: Archive) -> Iterator[RunState]:
-    """Yield the state after each entry of the log. Every item is the same, mutated object."""
-    state = None
-    for entry, records in iterate_entries(archive):
+def iterate_states(archive: Archive, state: RunState | None = None) -> Iterator[RunState]:
+    """Yield the state after each entry that follows state. Every item is the same, mutated object."""
+    for entry, records in iterate_entries(archive, state.entry_count if state else 0):
         state = advance_state(state, entry, records)
         yield state
 

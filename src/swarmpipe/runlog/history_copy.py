@@ -17,7 +17,8 @@ from swarmpipe.store.base import LostObjectError, Store
 
 T = TypeVar("T")
 
-ENTRY_BATCH_SIZE = 32  # A transaction with their records delays the next append to the archive.
+ENTRY_BATCH_SIZE = 256
+RECORD_BATCH_SIZE = 48  # A record has up to 1 MB, and their transaction delays the next append to the archive.
 RETRY_DELAY_S = 60.0
 
 
@@ -50,7 +51,9 @@ async def copy_entry_records(store: Store, archive: Archive, indices: range) -> 
     for start in indices[::ENTRY_BATCH_SIZE]:
         batch = await archive.run_in_thread(archive.read_entries, start, min(ENTRY_BATCH_SIZE, indices.stop - start))
         saves = [entry for entry in map(decode_entry, batch) if isinstance(entry, StepSaved)]
-        await copy_records(store, archive, [digest for entry in saves for digest in entry.record_digests])
+        digests = [digest for entry in saves for digest in entry.record_digests]
+        for offset in range(0, len(digests), RECORD_BATCH_SIZE):
+            await copy_records(store, archive, digests[offset : offset + RECORD_BATCH_SIZE])
 
 
 async def copy_pending_records(store: Store, archive: Archive) -> None:

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import functools
+import sys
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 from swarmpipe.protocol.encoding import decode, encode
@@ -12,6 +13,7 @@ from swarmpipe.protocol.log_position import DivergedLogError, LogPosition
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import StateStored
 from swarmpipe.runlog.snapshot import SnapshotCodec, hash_schema
+from swarmpipe.runlog.state import RunState
 from swarmpipe.runlog.state_format import (
     ENTRIES_KIND,
     RECORDS_KIND,
@@ -31,6 +33,7 @@ from swarmpipe.store.base import LostObjectError, Store
 from swarmpipe.store.messages import MAX_TRANSFER_COUNT
 
 SEARCH_ENTRY_COUNT = 32  # in each read of the search for StateStored
+_UNUSABLE_ERRORS = (LostObjectError, DivergedLogError, ProtocolError)  # Any other may be temporary, so it propagates.
 
 
 async def load_stored_state(
@@ -41,22 +44,41 @@ async def load_stored_state(
     A state is usable if one of the store's first stop_count entries names it, if this release has its schema, and if
     its log starts with first_entries. The ledger's index and the records of the skipped entries become pending.
     """
+    async for manifest, snapshot, _ in _iterate_states(
+        store, range(archive.count_entries() + 1, sys.maxsize), stop_count
+    ):
+        with contextlib.suppress(*_UNUSABLE_ERRORS):
+            entries = await _fetch_log(store, manifest)
+            if all(first == second for first, second in zip(first_entries, entries, strict=False)):
+                ranges = list(map(_create_pending_range, manifest.history))
+                await archive.run_in_thread(archive.install_snapshot, entries, snapshot, ranges)
+                return True
+    return False
+
+
+async def fetch_earlier_state(store: Store, archive: Archive, max_entry_count: int) -> RunState | None:
+    """Return the latest usable state of the log of archive that has at most max_entry_count entries."""
+    async for manifest, _, state in _iterate_states(store, range(max_entry_count + 1), archive.count_entries()):
+        if archive.contains_position(manifest.position):
+            return state
+    return None
+
+
+async def _iterate_states(
+    store: Store, entry_counts: range, stop_count: int | None
+) -> AsyncIterator[tuple[StateManifest, Snapshot, RunState]]:
+    """Yield the intact states that the log names, from the latest to the earliest."""
     candidates = sorted(filter(None, map(parse_state_key, await store.list_keys(STATE_MANIFEST_PREFIX))), reverse=True)
-    for entry_count, digest in candidates:
-        if entry_count <= archive.count_entries():
-            break
-        with contextlib.suppress(LostObjectError, DivergedLogError, ProtocolError):
+    for entry_count, digest in [item for item in candidates if item[0] in entry_counts]:
+        try:
             manifest = await fetch_state_manifest(store, entry_count, digest)
             if not await _is_logged(store, StateStored(entry_count, digest, hash_schema()), manifest, stop_count):
                 continue
-            snapshot, entries = await _fetch_snapshot(store, manifest), await _fetch_log(store, manifest)
-            is_same_log = all(first == second for first, second in zip(first_entries, entries, strict=False))
-            if not is_same_log or await asyncio.to_thread(SnapshotCodec().decode_state, snapshot) is None:
-                continue
-            ranges = list(map(_create_pending_range, manifest.history))
-            await archive.run_in_thread(archive.install_snapshot, entries, snapshot, ranges)
-            return True
-    return False
+            snapshot = await _fetch_snapshot(store, manifest)
+        except _UNUSABLE_ERRORS:
+            continue
+        if state := await asyncio.to_thread(SnapshotCodec().decode_state, snapshot):
+            yield manifest, snapshot, state
 
 
 def _create_pending_range(chunk: HistoryChunk) -> PendingRange:

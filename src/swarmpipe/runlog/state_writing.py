@@ -28,6 +28,7 @@ from swarmpipe.storage.archive import Archive, DamagedArchiveError, Snapshot, Ta
 from swarmpipe.store.base import LostObjectError, Store
 
 STATE_INTERVAL_STEPS = 128  # A new process replays about this many at most, at 0.2 s each with 4,000 workers.
+MILESTONE_ENTRY_COUNT = 4096  # One state of each such range is kept, from which an export replays its period.
 CHUNK_BYTES = 4 << 20  # The row that exceeds this is the last of its chunk.
 
 
@@ -58,15 +59,19 @@ async def put_state(store: Store, archive: Archive) -> StateStored:
 
 
 async def delete_replaced_states(store: Store, state: RunState) -> None:
-    """Keep state.stored_states, and every later object, which may belong to a state that is about to be logged."""
+    """Keep state.stored_states, the milestones, and every later object, whose state may be about to be logged."""
     if not (entries := [entry for _, entry in state.stored_states]):
         return
     kept_keys = {get_state_key(STATE_MANIFEST_PREFIX, entry.entry_count, entry.digest) for entry in entries}
     for manifest in await _fetch_manifests(store, entries):
         kept_keys.update(manifest.list_keys())
-    keys = set(await store.list_keys(STATE_PREFIX)) - kept_keys
-    old_keys = [key for key in keys if (parsed := parse_state_key(key)) and parsed[0] < entries[-1].entry_count]
-    await map_concurrently(store.delete, sorted(old_keys))
+    counts = {key: parsed[0] for key in await store.list_keys(STATE_PREFIX) if (parsed := parse_state_key(key))}
+    state_counts = sorted(
+        (count for key, count in counts.items() if key.startswith(STATE_MANIFEST_PREFIX)), reverse=True
+    )
+    milestones = {count // MILESTONE_ENTRY_COUNT: count for count in state_counts if count >= MILESTONE_ENTRY_COUNT}
+    old_counts = {count for count in counts.values() if count < entries[-1].entry_count}.difference(milestones.values())
+    await map_concurrently(store.delete, [key for key in counts if counts[key] in old_counts and key not in kept_keys])
 
 
 async def _fetch_manifests(store: Store, entries: list[StateStored]) -> list[StateManifest]:

@@ -5,7 +5,7 @@
 **How it showed.** One starved machine of 22 cost 4.2% of all honest hops for 90 s. With stalls of 9 s, earlier stages dropped microbatches as `lost_downstream` that the stalled replica completed seconds later.
 After a partition, 1,800 hops were refused as `duplicate_batch`.
 
-**Cause.** Each step of a gradient's recovery had one attempt, and the peers' timeouts (6 s) are shorter than the supervisor's (7.5 s in `20b`).
+**Cause.** Each step of a gradient's recovery had one attempt, and the peers' timeouts (6 s) were shorter than the supervisor's (7.5 s in `20b`).
 
 | Path | What was final |
 |---|---|

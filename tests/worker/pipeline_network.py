@@ -22,7 +22,7 @@ from swarmpipe.protocol.audit_messages import RetainEvidence, UpdateTask
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.encoding import decode, encode, pack_ids
-from swarmpipe.protocol.peer_messages import Chunks, Forward, GetLoad, Repair
+from swarmpipe.protocol.peer_messages import CheckHop, Chunks, Forward, GetLoad, Repair
 from swarmpipe.protocol.secret import RunSecret
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import Admission, HopRecord, Lease, WiringPermit, encode_tokens
@@ -93,7 +93,7 @@ class Node:
             if isinstance(error, ProtocolError):
                 self.apply_effects(self.machine.handle_rejection(sender.node_id, str(error), now))
             return answer(UnavailableError(str(error)))
-        if not isinstance(message, Forward | Repair | GetLoad):
+        if not isinstance(message, Forward | Repair | GetLoad | CheckHop):
             answer(None)
         self.apply_effects(effects)
 

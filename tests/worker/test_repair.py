@@ -1,9 +1,11 @@
 """A stall or a broken link on a microbatch's path costs the other stages no hop."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
-from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, Repair
+from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, CheckHop, Forward, Repair
 from swarmpipe.protocol.session_messages import ClaimRepair, ClaimReply
 from swarmpipe.protocol.work import Receipt
 from swarmpipe.worker.pipeline.state import MAX_SEND_ATTEMPTS
@@ -119,3 +121,67 @@ def test_replica_drops_a_hop_that_a_substitute_has_taken(tmp_path):
     network.run_until()
     assert replaced.close_update() == []
     assert (replaced.node_id, {"batch_id": 0, "reason": "duplicate_batch"}) in network.events["hop_dropped"]
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+def test_last_segment_that_times_out_in_the_uplink_is_sent_again(tmp_path, is_cancelled):
+    network = Network(tmp_path, [1, 1, 1], 1, **CHUNK_SETTINGS)
+    for node in network.nodes.values():
+        node.view = replace(node.view, step_interval_s=60.0)
+    sender, receiver, forwards = network.nodes[100], network.nodes[200], []
+
+    def delay_last_segment(_, message):
+        if not isinstance(message, Forward):
+            return message
+        forwards.append(message)
+        if len(forwards) == 2 and not is_cancelled:
+            receiver.receive(sender, forwards[0])
+        return message if len(forwards) > 1 else None
+
+    sender.intercept = delay_last_segment
+    network.run_until()
+    assert network.list_saved_batches() == [[0]] * 3 and not network.events["hop_dropped"]
+    assert [message.segment_index for message in forwards] == [3, 3]
+
+
+def test_successor_that_answers_within_the_silence_of_its_supervisor_causes_no_second_copy(tmp_path):
+    network = Network(tmp_path, [1, 2, 1], 1, heartbeat_timeout_s=15.0)
+    for node in network.stages[1]:
+
+        def receive_late(sender, message, answer=lambda result: None, receive=node.receive):
+            delay_s = {Forward: 7.0, CheckHop: 4.0}.get(type(message), 0.0)
+            network.schedule(delay_s, receive, sender, message, answer)
+
+        node.receive = receive_late
+    network.nodes[100].view = replace(network.nodes[100].view, step_interval_s=60.0)
+    network.run_until()
+    assert network.list_saved_batches() == [[0]] * 3 and network.message_counts["Forward"] == 2
+
+
+def test_hop_ends_once_no_successor_of_any_attempt_holds_it(tmp_path):
+    network = Network(tmp_path, [1, 1, 2, 1], 1)
+    for node in network.nodes.values():
+        node.view = replace(node.view, step_interval_s=60.0)
+    sender = network.nodes[200]
+    sender.intercept = lambda _, message: None if isinstance(message, Forward) and network.now < 2 else message
+    network.nodes[400].will_be_fresh = lambda version: False
+    network.run_until(timeout_s=15.0)
+    assert len({fields["successor_id"] for key, fields in network.events["routed"] if key == sender.node_id}) == 2
+    assert not any(map(list_phases, network.nodes.values()))
+
+
+def test_failure_of_a_second_copy_does_not_end_the_first(tmp_path):
+    network = Network(tmp_path, [1, 2, 1], 1)
+    first = network.nodes[100]
+    first.view = replace(first.view, step_interval_s=60.0)
+    network.run_until(lambda: network.message_counts["Forward"])
+    stalled = network.nodes[network.events["routed"][0][1]["successor_id"]]
+    other = network.nodes[401 - stalled.node_id]
+    stalled.view = first.view
+    network.run_until(lambda: list_phases(stalled))
+    for name in ("receive", "_complete", "_tick"):
+        method = getattr(stalled, name)
+        setattr(stalled, name, lambda *items, f=method: network.schedule(max(0.0, 5.5 - network.now), f, *items))
+    other.trainer.run_forward = Mock(side_effect=FloatingPointError("not_finite"))
+    network.run_until()
+    assert other.trainer.run_forward.called and network.list_saved_batches() == [[0]] * 3

@@ -1,6 +1,6 @@
 """Messages that workers accept from other workers."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -77,9 +77,13 @@ class Repair(Message, frozen=True):
 
 
 class CheckHop(Message, frozen=True):
-    """Asks a successor whether it still holds a microbatch. Reply: None if it does, otherwise an error."""
+    """Asks a neighbour whether it still holds a microbatch. Reply: HopStatus."""
 
     batch_id: Count
+
+
+class HopStatus(Message, frozen=True):
+    state: Literal["absent", "partial", "complete"]  # "partial" lacks a segment of the activation
 
 
 class Abort(Message, frozen=True):

@@ -17,7 +17,6 @@ from swarmpipe.protocol.peer_messages import (
     BackwardSegment,
     CheckHop,
     Forward,
-    ForwardAck,
     ForwardSegment,
     GetLoad,
     Message,
@@ -60,8 +59,8 @@ class Pipeline:
         self.machine = PipelineMachine(context, random.Random(), time.monotonic())
         self.state = self.machine.state
         self.handlers: Handlers = {
-            **dict.fromkeys((Forward, Repair, GetLoad), (self.handle_request, WORKERS)),
-            **dict.fromkeys((Backward, Abort, CheckHop), (self.handle_message, WORKERS)),
+            **dict.fromkeys((Forward, Repair, GetLoad, CheckHop), (self.handle_request, WORKERS)),
+            **dict.fromkeys((Backward, Abort), (self.handle_message, WORKERS)),
             **dict.fromkeys((ForwardSegment, BackwardSegment), (self.handle_message, WORKERS)),
             **dict.fromkeys((Wiring, FlowControl), (self.handle_message, COORDINATORS)),
             ProbePeers: (partial(handle_probe_request, context), COORDINATORS),
@@ -80,8 +79,8 @@ class Pipeline:
             self.machine.handle_message(peer.node_id, peer.public_key, message, time.monotonic(), request)
         )
 
-    def handle_request(self, connection: Connection, message: Message) -> ForwardAck | asyncio.Future[ForwardAck]:
-        reply: asyncio.Future[ForwardAck] = asyncio.get_running_loop().create_future()
+    def handle_request(self, connection: Connection, message: Message) -> Message | asyncio.Future[Message]:
+        reply: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
         self.handle_message(connection, message, reply)
         return reply.result() if reply.done() else reply
 

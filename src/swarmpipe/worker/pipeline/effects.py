@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import ForwardAck, Message
+from swarmpipe.protocol.peer_messages import ForwardAck, HopStatus, Message
 from swarmpipe.worker.pipeline.open_hop import OpenHop
 from swarmpipe.worker.work_items import Hop, JobOutput, Pass
 
@@ -42,7 +42,7 @@ class Reply:
     """Answers the request that was passed to PipelineMachine.handle_message."""
 
     request: object
-    result: ForwardAck
+    result: ForwardAck | HopStatus
 
 
 class JobResult(NamedTuple):

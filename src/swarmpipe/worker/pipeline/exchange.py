@@ -1,6 +1,5 @@
 """Sends activations to successors and awaits their gradients, with retries and repair."""
 
-from collections.abc import Callable
 from functools import partial
 
 from swarmpipe.compression.segments import get_segment
@@ -9,7 +8,6 @@ from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import (
     Abort,
     Backward,
-    CheckHop,
     Forward,
     ForwardAck,
     ForwardSegment,
@@ -23,7 +21,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call, Connect, Send
 from swarmpipe.worker.pipeline.open_hop import EXCHANGE_PHASES, OpenHop, OriginalAttempt, Phase
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Successor
-from swarmpipe.worker.pipeline.state import CHECK_TIMEOUT_S, MAX_SEND_ATTEMPTS, PipelineState
+from swarmpipe.worker.pipeline.state import MAX_SEND_ATTEMPTS, CheckResult, PipelineState
 
 MAX_EXTENSION_COUNT = 3
 LATE_FRACTION = 0.5  # A gradient is late by this fraction of a round trip and a step.
@@ -176,16 +174,16 @@ class Exchange:
         """A hop that is fresh at its deadline shows that the steps are late too, so the run may only be slow."""
         state = self._state
 
-        def handle_reply(send_time: float, error: UnavailableError | None) -> None:
-            if error and open_hop.send_time == send_time and not open_hop.orphan:
+        def handle_result(send_time: float, result: CheckResult) -> None:
+            if result != "complete" and open_hop.send_time == send_time and not open_hop.orphan:
                 open_hop.deadline, open_hop.extension_count = state.now, MAX_EXTENSION_COUNT
                 state.request_tick(state.now)
 
         open_hop.extension_count += 1
         self._extend_deadline(open_hop)
         if open_hop.phase is Phase.AWAITING:
-            on_result = partial(handle_reply, open_hop.send_time)
-            state.effects.append(self._create_check(open_hop, on_result, open_hop.successors[-1].timeout_s))
+            successor, on_result = open_hop.successors[-1], partial(handle_result, open_hop.send_time)
+            state.check_hop(successor.contact, open_hop, on_result, successor.timeout_s)
 
     def _queue_for_routing(self, open_hop: OpenHop) -> None:
         self._state.set_phase(open_hop, Phase.ROUTING)
@@ -216,23 +214,31 @@ class Exchange:
         self._router.record_assignment(successor)
 
     def _send_hop(self, open_hop: OpenHop) -> None:
-        state, successor, backlog_s = self._state, open_hop.successors[-1], self._state.replica.get_upload_backlog_s()
-        state.set_phase(open_hop, Phase.SENDING)
-        successor.send_times.append(state.now)
+        self._state.set_phase(open_hop, Phase.SENDING)
         forward, open_hop.stream_permit = self._create_forward(open_hop), None
         message = Repair(forward, open_hop.orphan) if open_hop.is_repaired and open_hop.orphan else forward
-        on_result = partial(self._handle_ack, open_hop, successor, state.now)
+        self._call_successor(open_hop, message)
+
+    def _call_successor(self, open_hop: OpenHop, message: Forward | Repair) -> None:
+        state, successor, backlog_s = self._state, open_hop.successors[-1], self._state.replica.get_upload_backlog_s()
+        successor.send_times.append(state.now)
+        on_result = partial(self._handle_ack, open_hop, successor, message, state.now)
         state.effects.append(Call(successor.contact, message, ForwardAck, successor.timeout_s + backlog_s, on_result))
 
     def _handle_ack(
-        self, open_hop: OpenHop, successor: Successor, send_time: float, reply: ForwardAck | UnavailableError
+        self,
+        open_hop: OpenHop,
+        successor: Successor,
+        message: Forward | Repair,
+        send_time: float,
+        reply: ForwardAck | UnavailableError,
     ) -> None:
         """A refusal is backpressure, so only failures count as attempts."""
         state = self._state
         if isinstance(reply, UnavailableError):
-            on_result = partial(self._handle_late_ack, open_hop, successor, send_time)
+            on_result = partial(self._handle_late_ack, open_hop, successor, message, send_time)
             if open_hop.phase is Phase.SENDING:
-                state.effects.append(self._create_check(open_hop, on_result))
+                state.check_hop(successor.contact, open_hop, on_result)
             else:
                 successor.send_times.remove(send_time)
             return
@@ -248,19 +254,25 @@ class Exchange:
             self._queue_for_routing(open_hop)
 
     def _handle_late_ack(
-        self, open_hop: OpenHop, successor: Successor, send_time: float, error: UnavailableError | None
+        self, open_hop: OpenHop, successor: Successor, message: Forward | Repair, send_time: float, result: CheckResult
     ) -> None:
-        """A successor that holds the microbatch is only busy, and a second copy would waste the path's work."""
+        """A successor that holds the microbatch is only busy, and a second copy would waste the path's work.
+
+        A timeout cancels a queued message, so a successor with a partial activation needs the last segment again.
+        """
         state = self._state
         successor.send_times.remove(send_time)
-        if error is None:
+        if result == "partial" and open_hop.phase is Phase.SENDING and open_hop.failure_count < MAX_SEND_ATTEMPTS / 2:
+            open_hop.failure_count += 1
+            return self._call_successor(open_hop, message)
+        if result == "complete":
             successor.latency.add(state.now - send_time)
         else:
             self._router.record_failure(successor, state.now)
             open_hop.failure_count += 1
         if open_hop.phase is not Phase.SENDING:
             return
-        if error is None or (open_hop.orphan and not open_hop.is_repaired):
+        if result == "complete" or (open_hop.orphan and not open_hop.is_repaired):
             self._await_gradient(open_hop)
         elif open_hop.failure_count < MAX_SEND_ATTEMPTS:
             self._queue_for_routing(open_hop)
@@ -291,10 +303,20 @@ class Exchange:
                 self._drop_aborted_hop(open_hop, abort)
 
     def _drop_aborted_hop(self, open_hop: OpenHop, abort: Abort) -> None:
+        """Keep the hop only if its gradient may return through the successor of an earlier attempt."""
         state, successor = self._state, open_hop.successors[-1]
         self._report_failure(open_hop, successor)
-        may_return = len(open_hop.successors) > 1 and state.replica.will_be_fresh(open_hop.hop.version)
-        if abort.is_failure or open_hop.is_repaired or not may_return:  # through an earlier attempt
+        earlier = [item for item in open_hop.successors if item is not successor]
+
+        def handle_result(result: CheckResult) -> None:
+            if result in ("absent", "partial") and open_hop.successors[-1] is earlier_successor:
+                open_hop.abort = abort
+                self._resolve_hop(open_hop)
+
+        if earlier and not open_hop.is_repaired and state.replica.will_be_fresh(open_hop.hop.version):
+            open_hop.successors, earlier_successor = earlier, earlier[-1]
+            state.check_hop(earlier_successor.contact, open_hop, handle_result)
+        else:
             state.drop_hop(open_hop, "lost_downstream" if abort.is_failure else "dropped_downstream", abort.is_failure)
 
     def _is_late(self, open_hop: OpenHop) -> bool:
@@ -331,10 +353,10 @@ class Exchange:
                 open_hop.orphan = None
                 self._resolve_hop(open_hop)
 
-        def handle_check(error: UnavailableError | None) -> None:
+        def handle_check(result: CheckResult) -> None:
             if open_hop.phase is not Phase.CHECKING:
                 return
-            if error is None:
+            if result == "complete":
                 timeout_s = original.timeout_s + state.replica.get_upload_backlog_s()
                 message = Repair(self._create_forward(open_hop), orphan)
                 state.effects.append(Call(original.contact, message, ForwardAck, timeout_s, handle_ack))
@@ -344,7 +366,7 @@ class Exchange:
                 self.send_activation(open_hop)
 
         state.set_phase(open_hop, Phase.CHECKING)
-        state.effects.append(self._create_check(open_hop, handle_check))
+        state.check_hop(original.contact, open_hop, handle_check)
 
     def _postpone_repair(self, open_hop: OpenHop) -> None:
         """Await the original successor again. It may answer before the retry, or become silent to its supervisor."""
@@ -356,13 +378,3 @@ class Exchange:
         else:
             self._report_failure(open_hop, open_hop.successors[-1])
             self._state.drop_hop(open_hop, "lost_downstream", is_lost=True)
-
-    def _create_check(
-        self,
-        open_hop: OpenHop,
-        on_result: Callable[[UnavailableError | None], None],
-        timeout_s: float = CHECK_TIMEOUT_S,
-    ) -> Call:
-        """Ask whether the gradient may still come through the latest successor."""
-        contact = open_hop.successors[-1].contact
-        return Call(contact, CheckHop(open_hop.batch_id), type(None), timeout_s, on_result)

@@ -6,13 +6,13 @@ from msgspec.structs import replace
 
 from swarmpipe.compression.segments import get_segment
 from swarmpipe.protocol.contact import Contact
-from swarmpipe.protocol.peer_messages import Backward, BackwardSegment, CheckHop
+from swarmpipe.protocol.peer_messages import Backward, BackwardSegment
 from swarmpipe.runtime.averages import DurationAverage
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.worker.pipeline.effects import Call, Send
 from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S
-from swarmpipe.worker.pipeline.state import CHECK_TIMEOUT_S, MAX_SEND_ATTEMPTS, PipelineState
+from swarmpipe.worker.pipeline.state import MAX_SEND_ATTEMPTS, CheckResult, PipelineState
 
 RETAINED_GRADIENT_COUNT = 4
 
@@ -85,21 +85,19 @@ class GradientSender:
         """Repeat the gradient to a node that still holds the hop: a contribution may have overtaken it."""
         contact, message = attempts[0]
 
-        def handle_reply(error: UnavailableError | None) -> None:
-            if error is None:
+        def handle_result(result: CheckResult) -> None:
+            if result == "complete":
                 self._send_gradient(open_hop, attempts, send_count + 1)
             elif len(attempts) == 1:
                 self._close_hop(open_hop)
-                if self._state.schedule_retry(open_hop):
+                if result == "unknown" and self._state.schedule_retry(open_hop):
                     self._undelivered[open_hop] = message
             elif open_hop.retry_count:
                 self._check_receiver(open_hop, attempts[1:], 0)
             else:
                 self._send_gradient(open_hop, attempts[1:])
 
-        self._state.effects.append(
-            Call(contact, CheckHop(open_hop.batch_id), type(None), CHECK_TIMEOUT_S, handle_reply)
-        )
+        self._state.check_hop(contact, open_hop, handle_result)
 
     def _close_hop(self, open_hop: OpenHop) -> None:
         if open_hop.phase is not Phase.CLOSED:

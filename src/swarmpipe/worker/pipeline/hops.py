@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import unpack_ids
-from swarmpipe.protocol.peer_messages import Abort, Backward, Forward, ForwardSegment, Repair
+from swarmpipe.protocol.peer_messages import Abort, Backward, Forward, ForwardSegment, HopStatus, Repair
 from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt
@@ -73,8 +73,10 @@ class HopLifeCycle:
                 self.start_hop(open_hop)
         elif open_hop := self.streams.find_partial_hop(sender_id, message):
             self._complete_activation(open_hop, public_key, message, request)
-        else:
-            self._state.effects.append(Reply(request, self._state.create_ack(False)))
+        else:  # A sender repeats the last segment after a timeout, and its first copy may have arrived meanwhile.
+            earlier = self._state.open_hops.get(message.ticket.batch_id)
+            is_repeated = earlier is not None and earlier.hop.upstream == message.receipt
+            self._state.effects.append(Reply(request, self._state.create_ack(is_repeated)))
 
     def handle_repair(self, sender_id: int, public_key: bytes, message: Repair, request: object) -> None:
         """This replica lacks the key of the gradient's signer, so its supervisor verifies that signature."""
@@ -113,6 +115,11 @@ class HopLifeCycle:
         if (open_hop := self._state.open_hops.get(batch_id)) is None:
             raise UnavailableError(f"batch {batch_id} is not open here")
         return open_hop
+
+    def get_status(self, batch_id: int) -> HopStatus:
+        if (open_hop := self._state.open_hops.get(batch_id)) is None:
+            return HopStatus("absent")
+        return HopStatus("partial" if open_hop.is_partial else "complete")
 
     def start_hop(self, open_hop: OpenHop) -> None:
         state = self._state

@@ -41,7 +41,7 @@ class PipelineMachine:
     def handle_message(
         self, sender_id: int, public_key: bytes, message: Message, now: float, request: object = None
     ) -> list[Effect]:
-        """A Reply effect answers Forward, Repair and GetLoad, and a return the others. An exception is a refusal."""
+        """A Reply effect answers each message whose reply is not None. An exception is a refusal."""
         self.state.now = now
         try:
             return self._dispatch_message(sender_id, public_key, message, request)
@@ -113,7 +113,7 @@ class PipelineMachine:
             case Abort():
                 self.exchange.handle_abort(sender_id, message)
             case CheckHop():
-                self.hops.get_open_hop(message.batch_id)
+                return [Reply(request, self.hops.get_status(message.batch_id))]
             case Wiring():
                 self.exchange.handle_wiring(message)
             case FlowControl() if self.feeder:

@@ -3,24 +3,28 @@
 import math
 import random
 from collections.abc import Callable
-from typing import Protocol
+from typing import Literal, Protocol
 
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import StageLayout
-from swarmpipe.protocol.peer_messages import Abort, ForwardAck
+from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.peer_messages import Abort, CheckHop, ForwardAck, HopStatus
 from swarmpipe.protocol.session_messages import StageView
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS
-from swarmpipe.worker.pipeline.effects import Effect, Emit, ReleasePass, Reply, Send
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.worker.pipeline.effects import Call, Effect, Emit, ReleasePass, Reply, Send
 from swarmpipe.worker.pipeline.open_hop import OpenHop, Phase
 from swarmpipe.worker.pipeline.rejections import Rejections
 from swarmpipe.worker.pipeline.routing import MIN_TIMEOUT_S, Router
 from swarmpipe.worker.pipeline.statistics import HopStatistics
 
 MAX_SEND_ATTEMPTS = 6
-CHECK_TIMEOUT_S = 1.5
+CHECK_TIMEOUT_FRACTION = 3 / 8  # of heartbeat_timeout_s; a supervisor unwires a silent replica after half of it
 OVERDUE_RATIO = 1.5  # A microbatch is probably lost after this many round trips.
 MAX_LAG_STEPS = 0.5  # A correct replica may need this long, and two round trips, to load a saved step.
+
+CheckResult = Literal["absent", "partial", "complete", "unknown"]
 
 
 class ReplicaView(Protocol):
@@ -118,6 +122,17 @@ class PipelineState:
 
     def request_tick(self, due_time: float) -> None:
         self.wake_time = min(self.wake_time, due_time)
+
+    def check_hop(
+        self, contact: Contact, open_hop: OpenHop, on_result: Callable[[CheckResult], None], min_timeout_s: float = 0.0
+    ) -> None:
+        """Ask contact whether it holds the microbatch. on_result gets HopStatus.state, or "unknown" without a reply."""
+
+        def handle_reply(reply: HopStatus | UnavailableError) -> None:
+            on_result(reply.state if isinstance(reply, HopStatus) else "unknown")
+
+        timeout_s = max(min_timeout_s, CHECK_TIMEOUT_FRACTION * self.config.membership.heartbeat_timeout_s)
+        self.effects.append(Call(contact, CheckHop(open_hop.batch_id), HopStatus, timeout_s, handle_reply))
 
     def schedule_retry(self, open_hop: OpenHop) -> bool:
         """Set retry_time with exponential backoff. Return False if the hop is stale or has no attempt left."""

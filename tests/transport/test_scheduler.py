@@ -123,7 +123,7 @@ def test_priorities_are_strict_but_fetches_and_bulk_get_a_share(monkeypatch, exp
     assert departures == pytest.approx({name: expected[name] - 1 for name in list(expected)[1:]}, abs=0.06)
 
 
-def test_averaging_overtakes_queued_tensors_only_while_it_is_first(monkeypatch):
+def test_averaging_that_is_first_takes_half_of_the_uplink_from_queued_tensors(monkeypatch):
     simulation, frame_s = Simulation(monkeypatch), 1_000_000 * 1.037 / RATE
     clock, departures = SimulationScheduler(random.Random(0), 1.0), {}
     uplink = SharedUplink(clock)
@@ -134,12 +134,17 @@ def test_averaging_overtakes_queued_tensors_only_while_it_is_first(monkeypatch):
     ]:
         simulation.submit_frame(simulation.create_outbox(), name, priority, 1_000_000)
         uplink.submit_frame(priority, 1.0, partial(departures.__setitem__, name), None)
-    for end_time, is_first in [(0.5, True), (2.0, False), (10.0, False)]:
+    for end_time, is_first in [(0.25, True), (1.25, False), (10.0, False)]:
         simulation.run_until(end_time * frame_s)
         clock.run_until(end_time)
         simulation.scheduler.set_averaging_first(is_first)
         uplink.set_averaging_first(is_first)
-    expected = pytest.approx({"first": 1.5, "tensor": 2.5, "second": 3.0}, abs=0.06)
+        if is_first:
+            backlog_s = simulation.scheduler.get_backlog_s(Priority.URGENT_TENSOR)
+            assert (backlog_s / frame_s, uplink.get_backlog_s(Priority.URGENT_TENSOR)) == pytest.approx(
+                (1.5, 1.5), abs=0.1
+            )
+    expected = pytest.approx({"tensor": 1.5, "first": 2.0, "second": 3.0}, abs=0.06)
     assert {name: at / frame_s for name, at in simulation.completions.items()} == expected
     assert departures == expected
 

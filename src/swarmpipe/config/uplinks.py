@@ -14,7 +14,7 @@ ROUND_UPLINK_SHARE = 0.85  # A schedule leaves the rest of a rate to headers and
 MIN_AGGREGATOR_RATIO = 0.7  # of the full rate; a thinner uplink needs its time for its own contribution
 MAX_LOAD_RATIO = 2.0  # of the median replica's tiles, since a rate is its replica's own word
 MAX_LOAD_SHARE = 0.4  # of a stage; a round fails if it loses half of the parameters
-MAX_HOP_SHARE = 2 / 3  # A round plans with at least the rest, which a late contribution takes before the hops.
+MAX_HOP_SHARE = 2 / 3  # A round plans with at least the rest. A late contribution takes half of the uplink.
 
 
 class Uplink(NamedTuple):

@@ -42,6 +42,11 @@ def get_share(priority: int, queues: Sequence[Sized]) -> float:
     return BULK_SHARE_DURING_AVERAGING if is_saving and priority == Priority.BULK else SHARE
 
 
+def get_slowdown(priority: int, is_averaging_first: bool) -> float:
+    """Return the factor by which a late contribution lengthens the queue of priority."""
+    return 2.0 if is_averaging_first and priority == Priority.URGENT_TENSOR else 1.0
+
+
 class Outbox:
     """The scheduler's state for one stream."""
 
@@ -72,6 +77,10 @@ class Frame:
         return self.padding_size + len(self.body) - self.offset
 
 
+def _spend_credit(credit: float, byte_count: int) -> float:
+    return max(credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
+
+
 def _get_fragment_size(rate: float | None) -> int:
     if rate is None:
         return MAX_FRAGMENT_BYTES
@@ -91,6 +100,7 @@ class Scheduler:
         self._free_at = self._overhead_free_at = 0.0
         self._credits = dict.fromkeys(SHARING_PRIORITIES, 0.0)
         self._tensor_credit = 0.0  # against URGENT_FETCH, which any peer can request without limit
+        self._urgent_tensor_credit = 0.0  # against AVERAGING, while that is first
         self._is_averaging_first = False
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = 0.0
@@ -106,6 +116,7 @@ class Scheduler:
         return (self.get_rate_limit() or self._rate_estimate) / (self._link.tensor_weight if self._link else 1.0)
 
     def set_averaging_first(self, is_first: bool) -> None:
+        """AVERAGING then alternates with URGENT_TENSOR, whose microbatches would otherwise stall in every stage."""
         if is_first != self._is_averaging_first:
             self._advance_clock(now := time.monotonic(), rate := self.get_rate_limit())
             self._is_averaging_first = is_first
@@ -122,6 +133,7 @@ class Scheduler:
             deferred = (frame for outbox in self.stalled_outboxes for frame in outbox.deferred_frames)
             frames += [frame for frame in deferred if frame.priority <= priority]
         byte_count = sum(frame.remaining_size for frame in frames)
+        byte_count = round(byte_count * get_slowdown(priority, self._is_averaging_first))
         if rate is None:
             return byte_count / self._rate_estimate
         return max(0.0, get_wire_size(byte_count) / rate + self._free_at - time.monotonic())
@@ -263,7 +275,7 @@ class Scheduler:
                 control
                 or (self._credits[Priority.BULK] > 0 and bulk)
                 or (self._credits[Priority.URGENT_FETCH] > 0 and fetch)
-                or (self._is_averaging_first and averaging)
+                or (self._is_averaging_first and self._urgent_tensor_credit <= 0 and averaging)
                 or (urgent_tensor or averaging)
                 or (self._tensor_credit > 0 and tensor)
                 or (fetch or tensor or bulk or idle)
@@ -314,14 +326,18 @@ class Scheduler:
         if rate is not None:
             self._free_at += get_wire_size(byte_count) / rate
         if priority == Priority.TENSOR:
-            self._tensor_credit = max(self._tensor_credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
+            self._tensor_credit = _spend_credit(self._tensor_credit, byte_count)
+        elif priority == Priority.URGENT_TENSOR:
+            self._urgent_tensor_credit = _spend_credit(self._urgent_tensor_credit, byte_count)
+        elif priority == Priority.AVERAGING and self._queues[Priority.URGENT_TENSOR]:
+            self._urgent_tensor_credit += byte_count
         elif priority == Priority.URGENT_FETCH and self._queues[Priority.TENSOR] and not any(self._queues[:priority]):
             self._tensor_credit += SHARE * byte_count
         if priority < Priority.BULK:
             self.busy_s += get_wire_size(byte_count) / (rate or self._rate_estimate)
         for sharing, credit in self._credits.items():
             if priority == sharing:
-                self._credits[sharing] = max(credit - byte_count, -max(byte_count, MAX_FRAGMENT_BYTES))
+                self._credits[sharing] = _spend_credit(credit, byte_count)
             elif Priority.CONTROL < priority < sharing and self._queues[sharing]:
                 self._credits[sharing] += get_share(sharing, self._queues) * byte_count
 
@@ -347,6 +363,7 @@ class Scheduler:
     def _get_batch_s(self, frame: Frame, rate: float) -> float:
         """No frame that can have the uplink next writes a byte before its padding has passed."""
         priorities = (*SHARING_PRIORITIES, *([Priority.TENSOR] if frame.priority == Priority.URGENT_FETCH else []))
+        priorities += (Priority.URGENT_TENSOR, Priority.AVERAGING) if self._is_averaging_first else ()
         heads = [frame, *(self._queues[priority][0] for priority in priorities if self._queues[priority])]
         return max(SHAPED_BATCH_S, min(SHAPED_CATCH_UP_S / 2, *(head.padding_size / rate for head in heads)))
 

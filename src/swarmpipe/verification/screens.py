@@ -273,9 +273,9 @@ def measure_subspace_error(claimed: Floats, gradient: Floats) -> float:
     """Return 1 - z / 20, where z is standard normal if the update tile claimed is random, and large otherwise.
 
     32 tokens barely correlate with the sum over an update, but both lie in the dominant subspaces of the layer's
-    inputs and output gradients.
+    inputs and output gradients. A tile of one row shows no subspace.
     """
-    if not gradient.any():
+    if len(gradient) == 1 or not gradient.any():
         return 0.0
     score = (score_subspaces(claimed, gradient) + score_subspaces(claimed.T, gradient.T)) / math.sqrt(2)
     return max(0.0, 1 - score / 20)

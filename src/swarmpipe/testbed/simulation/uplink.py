@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from swarmpipe.testbed.simulation.scheduler import Callback, Scheduler
 from swarmpipe.transport.frames import PRIORITY_COUNT, Priority
-from swarmpipe.transport.scheduler import SHARE, SHARING_PRIORITIES, get_share
+from swarmpipe.transport.scheduler import SHARE, SHARING_PRIORITIES, get_share, get_slowdown
 
 MIN_REMAINING_S = 1e-9
 
@@ -60,7 +60,8 @@ class SharedUplink(Uplink):
 
     def get_backlog_s(self, priority: int) -> float:
         self._advance_frames()
-        return sum(frame.remaining_s for queue in self._queues[: priority + 1] for frame in queue)
+        backlog_s = sum(frame.remaining_s for queue in self._queues[: priority + 1] for frame in queue)
+        return backlog_s * get_slowdown(priority, self._is_averaging_first)
 
     def submit_frame(
         self, priority: int, duration_s: float, depart: Callable[[float], None], call: Call, connection: object = None
@@ -91,8 +92,10 @@ class SharedUplink(Uplink):
                     if priority in SHARING_PRIORITIES:  # connections take turns
                         ordered = sorted(queue, key=lambda other: other.connection is frame.connection)
                         queue = self._queues[priority] = deque(ordered)
-            if queue and (not weights or (priority == Priority.AVERAGING and self._is_averaging_first)):
+            if queue and not weights:
                 weights = {priority: 1.0}
+            elif queue and priority == Priority.AVERAGING and self._is_averaging_first:
+                weights[priority] = 1.0
             elif queue and priority == Priority.TENSOR and list(weights) == [Priority.URGENT_FETCH]:
                 weights[priority] = SHARE
             elif queue and priority in SHARING_PRIORITIES:

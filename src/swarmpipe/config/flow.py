@@ -6,7 +6,9 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.config.uplinks import MAX_HOP_SHARE
 
 CRITICAL_BATCH_COEFFICIENT = 12.0  # The critical batch is this many times the root of the trained tokens.
-FREE_ROUND_TRIP_STEPS = 0.75  # A mean round trip up to this share of step_interval_s does not lengthen the steps.
+# A window of this share of a step's capacity does not lengthen the steps. The slowest microbatches take over twice
+# that long, and must fit into max_staleness steps beside a save; journal/client-configuration.md.
+FREE_ROUND_TRIP_STEPS = 0.5
 LINK_DELAY_FACTOR = 2.0  # The window covers this many times the links' mean delay, because that delay varies.
 SAVE_STEP_SHARE = 0.75  # of step_interval_s. A longer save delays the next cutoff.
 # For each of a hop's tensors. A thinner uplink sends fewer bits, or lengthens the steps; journal/mixed-fleets.md.

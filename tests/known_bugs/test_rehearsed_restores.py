@@ -1,32 +1,17 @@
 """An open bug by which a rehearsal affects the later restores of the healthy lab."""
 
-import contextlib
 import shutil
 
 import pytest
 
-from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from tests.cli.commands import run_command
-from tests.cli.stored_lab import StoredLab
+from tests.cli.conftest import dataset  # noqa: F401
+from tests.cli.test_rehearsed_restores import lab  # noqa: F401
 from tests.known_bugs.marks import mark_open
 
 
-@pytest.fixture
-def dataset(tmp_path):
-    prepare_stdlib_corpus(directory := tmp_path / "dataset")
-    return directory
-
-
-@pytest.fixture
-def lab(tmp_path, dataset):
-    with contextlib.ExitStack() as stack:
-        (lab := StoredLab(tmp_path, dataset, stack)).save_work()
-        lab.back_up()
-        yield lab
-
-
 @pytest.mark.parametrize("has_rehearsal", [False, pytest.param(True, marks=mark_open("r-restore-4: its record stays"))])
-def test_restore_of_a_healthy_lab_is_lossless_after_a_discarded_restore_of_its_backup(lab, has_rehearsal):
+def test_restore_of_a_healthy_lab_is_lossless_after_a_discarded_restore_of_its_backup(lab, has_rehearsal):  # noqa: F811
     if has_rehearsal:
         unreachable = lab.lab.rename(lab.root / "unreachable")
         run_command(*lab.get_restore_command("--yes", name="rehearsal"))

@@ -83,6 +83,7 @@ def test_flagged_volunteer_reads_the_ledger_and_appeals(tmp_path, dataset):
             shutil.copy(tmp_path / "worker" / name, tmp_path / "laptop")
         run_command("volunteer", "appeal", "It passed.", "--directory", tmp_path / "laptop")
         assert run.get_status()["flags"][0]["appeal"]["message"] == "It passed."
+        assert "New RAM." in run_command("volunteer", "ledger", "--directory", tmp_path / "laptop")
         run_command("admin", "overturn", run.lab, NODE_ID)
         assert "answer: The flag was overturned" in run_command("volunteer", "ledger", *directory)
         assert "No appeal" in run_command("admin", "appeals", run.lab)

@@ -8,7 +8,7 @@ from swarmpipe.cli.arguments import Subparsers, add_command, add_run_arguments, 
 def add_admin_commands(commands: Subparsers) -> None:
     parser = add_command(commands, "appeals", "list the volunteers' open appeals")
     add_run_arguments(parser)
-    parser.add_argument("--all", action="store_true", help="include each node's latest answered appeal")
+    parser.add_argument("--all", action="store_true", help="include the nodes without an open appeal")
     parser.set_defaults(run=run_appeals)
 
     parser = add_command(commands, "answer", "close an appeal with a text that the volunteer can read")

@@ -1,8 +1,9 @@
 // The account search, and the details of flags and appeals.
 import { createElement, createList, fetchJson, formatCount, formatTime, getElement, renderChildren } from "./elements.js";
 
-const formatCredit = ({ final, pending, held, void: voided, refused }) =>
-  `${formatCount(final)} final, ${formatCount(pending)} pending (${formatCount(held)} held) and ${formatCount(voided)} void credits; ${formatCount(refused)} refused hops`;
+const formatCredit = ({ final, pending, held, void: voided, refused, compensation }) =>
+  `${formatCount(final)} final, ${formatCount(pending)} pending (${formatCount(held)} held) and ${formatCount(voided)} void credits; `
+  + `${compensation ? `${formatCount(compensation)} compensated; ` : ""}${formatCount(refused)} refused hops`;
 
 // dashboard.js searches for the query in the address.
 export function createSearchLink(query, text = query) {
@@ -14,7 +15,8 @@ export function createSearchLink(query, text = query) {
 const describeOwner = (row) => [createSearchLink(row.node_id, `Node ${row.node_id}`), " of ", createSearchLink(row.account)];
 
 export function createAppeal(appeal) {
-  return createElement("div", "appeal", ...describeOwner(appeal), ` appealed on ${formatTime(appeal.unix_time)}:`,
+  return createElement("div", "appeal", ...appeal.earlier_appeals.map(createAppeal),
+    ...describeOwner(appeal), ` appealed on ${formatTime(appeal.unix_time)}:`,
     createElement("blockquote", "", appeal.message),
     ...(appeal.answer ? ["The answer was:", createElement("blockquote", "", appeal.answer)] : [createList(appeal.actions)]));
 }

@@ -95,9 +95,11 @@ def create_appeal_row(state: RunState, node_id: int) -> AppealRow | None:
         )
     actions.append(f"To close the appeal: `swarmpipe admin answer RUN {node_id} TEXT`")
     account = state.nodes[node_id].account
-    return AppealRow(
-        node_id, account, appeal.message, appeal.unix_time, appeal.answer, [] if appeal.answer else actions
+    *earlier_rows, row = (
+        AppealRow(node_id, account, item.message, item.unix_time, item.answer, [] if item.answer else actions)
+        for item in [*state.earlier_appeals.get(node_id, ()), appeal]
     )
+    return msgspec.structs.replace(row, earlier_appeals=earlier_rows)
 
 
 def _list_review_actions(node_id: int) -> list[str]:
@@ -123,6 +125,7 @@ def _get_credit(state: RunState, node_id: int) -> dict[str, int]:
         "held": credit.held,
         "void": credit.void,
         "refused": refused,
+        "compensation": state.ledger.get_balance(node_id).totals.compensated,
     }
 
 

@@ -1,16 +1,18 @@
 """Which conditions need the operator. A fault that the swarm repairs by itself within a few steps raises no alert."""
 
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 from swarmpipe.config.membership import MIN_HOLDER_COUNT
 from swarmpipe.dashboard.observations import Observations
-from swarmpipe.dashboard.series import MIN_OVERDUE_S, STARTUP_STEPS, is_save_overdue
+from swarmpipe.dashboard.series import STARTUP_STEPS, is_save_overdue
 from swarmpipe.dashboard.status import Alert, StageRow
 from swarmpipe.model.layout import count_parameters
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import count_independent
+from swarmpipe.reports.step_times import MIN_OVERDUE_S
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.formatting import format_bytes, format_duration
 
@@ -30,7 +32,7 @@ DIVERGENCE_ACTION = (
     "Choose a step with `swarmpipe admin steps RUN`, and run `swarmpipe admin rollback RUN --step N`. If that step "
     "had the same learning rate, lower it first. If the rise is expected, run `swarmpipe admin resume RUN`."
 )
-REFEREE_ACTION = "Restart `swarmpipe referee`, or use `swarmpipe admin add-referee`. Until then no step is saved."
+REFEREE_ACTION = "Restart `swarmpipe referee`, or use `swarmpipe admin add-referee`. Saves and audits wait for it."
 TAKEOVER_ACTION = "Restart it, or use `swarmpipe admin remove-referee`. The other referees have taken over its stages."
 HOSTS_ACTION = (
     f"Bring workers of this stage back online, or invite more: a save needs {MIN_HOLDER_COUNT} hosts that hold the "
@@ -67,17 +69,19 @@ def list_alerts(
     if observations.log_error:  # every other observation may be a result of this one
         summary = "This coordinator has lost the quorum, or is too slow to follow the log"
         return [Alert("quorum", summary, QUORUM_ACTION, detail=observations.log_error)]
-    if state.phase == "finished":
-        return []
-    alerts = []
+    referee_alerts = list(_iterate_referee_alerts(observations.referee_silences_s))
+    if state.phase == "finished":  # The lab must run until the open checks have released their credit.
+        return [*referee_alerts, *_iterate_lab_alerts(observations)] if state.ledger.open_check_counts else []
+    is_referee_cause = _are_referees_down(state, observations)
+    alerts = list(referee_alerts) if is_referee_cause else []
     if state.divergence and not state.rollback:
         alerts.append(Alert("divergence", f"Training is paused: {state.divergence}", DIVERGENCE_ACTION))
     alerts += _iterate_dataset_alerts(state, observations)
     alerts += list(_iterate_stage_alerts(state, observations, stages)) or _iterate_goodput_alerts(
         state, stages, goodputs
     )
-    referee_alerts = list(_iterate_referee_alerts(observations.referee_silences_s))
-    alerts += referee_alerts or _iterate_heldout_alerts(state)
+    if not is_referee_cause:
+        alerts += referee_alerts or _iterate_heldout_alerts(state)
     for contact, error in observations.heldout_errors.items():
         summary = f"The referee at {contact.host}:{contact.port} cannot read the held-out data"
         alerts.append(Alert("heldout", summary, HELDOUT_ACTION, detail=error))
@@ -172,6 +176,13 @@ def _iterate_heldout_alerts(state: RunState) -> Iterator[Alert]:
             yield Alert("heldout", f"Dataset {record.location} has no held-out loss", action)
 
 
+def _are_referees_down(state: RunState, observations: Observations) -> bool:
+    """A save during their silence shows that only this coordinator cannot reach them."""
+    silence_s = min(observations.referee_silences_s.values(), default=0.0)
+    gap_s = observations.unix_time - state.last_saved.unix_time if state.last_saved else math.inf
+    return REFEREE_TIMEOUT_S < silence_s < gap_s + REFEREE_TIMEOUT_S
+
+
 def _iterate_referee_alerts(silences_s: Mapping[Contact, float]) -> Iterator[Alert]:
     referees = list(silences_s)
     silent = [contact for contact in referees if silences_s[contact] > REFEREE_TIMEOUT_S]
@@ -187,10 +198,14 @@ def _iterate_stage_alerts(state: RunState, observations: Observations, stages: S
     if short_indices := list_short_stages(observations):
         summary = f"No step can be saved: fewer than {MIN_HOLDER_COUNT} hosts are in {describe_stages(short_indices)}"
         yield Alert("saving", summary, HOSTS_ACTION, short_indices)
-    if short_indices or not is_save_overdue(state, observations):
+    # Until MIN_OVERDUE_S after its start, a coordinator lacks the statuses that give the cause.
+    if short_indices or observations.running_s <= MIN_OVERDUE_S or not is_save_overdue(state, observations):
         return
     statuses = observations.stage_statuses
     prefix = f"No step has been saved for {format_duration(observations.unix_time - state.last_saved.unix_time)}"
+    if _are_referees_down(state, observations):
+        yield Alert("saving", f"{prefix}: no referee answers", REFEREE_ACTION)
+        return
     unprepared = [
         stage
         for stage in stages

@@ -28,8 +28,12 @@ function renderAlerts(alerts, notice) {
     notice ? createElement("div", "banner", `${notice[0].toUpperCase()}${notice.slice(1)}.`) : "");
 }
 
+// After the finish, open audits still change the credit.
+const isLastStatus = (status) => status?.is_final || (status?.phase === "finished" && !status.open_audit_count);
+
 function setLive(isLive) {
-  const finalText = latestStatus?.phase === "finished" ? "ended" : latestStatus?.is_final ? "stopped" : "";
+  const hasEnded = latestStatus?.phase === "finished" && (isLive || isLastStatus(latestStatus));
+  const finalText = hasEnded ? "ended" : latestStatus?.is_final ? "stopped" : "";
   document.body.classList.toggle("stale", !isLive && !finalText);
   renderChildren("liveness", finalText || (isLive ? "live" : "not live"));
 }
@@ -180,7 +184,7 @@ async function pollStatus() {
     refreshAccounts();
   } catch (error) {
     const isStarting = !latestStatus && Date.now() - receiveTime < MAX_AGE_MS;
-    if (!isStarting && !latestStatus?.is_final && latestStatus?.phase !== "finished") renderOutage(error);
+    if (!isStarting && !isLastStatus(latestStatus)) renderOutage(error);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }

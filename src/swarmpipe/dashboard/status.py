@@ -101,6 +101,7 @@ class AppealRow(msgspec.Struct):
     unix_time: float
     answer: str  # "" while it is open
     actions: list[str]
+    earlier_appeals: list["AppealRow"] = []  # of the same node, the oldest first
 
 
 class FlagRow(msgspec.Struct, kw_only=True):

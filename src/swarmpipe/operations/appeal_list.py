@@ -7,10 +7,11 @@ from swarmpipe.runtime.formatting import escape_text
 
 
 def describe_appeals(state: RunState, includes_answered: bool) -> str:
-    """Return the appeals, oldest first."""
+    """Return each node's appeals in a sequence, ordered by the time of its latest one."""
     lines = []
-    for appeal in sorted(state.appeals.values(), key=lambda appeal: appeal.unix_time):
-        if includes_answered or not appeal.answer:
+    latest_appeals = [appeal for appeal in state.appeals.values() if includes_answered or not appeal.answer]
+    for latest in sorted(latest_appeals, key=lambda appeal: appeal.unix_time):
+        for appeal in [*state.earlier_appeals.get(latest.node_id, ()), latest]:
             time = f"{datetime.fromtimestamp(appeal.unix_time, UTC):%Y-%m-%d %H:%M} UTC"
             lines += [
                 f"node {appeal.node_id} of account {state.nodes[appeal.node_id].account!r}, {time}, step {appeal.step}",

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import time
 from collections import Counter
 
@@ -42,7 +43,7 @@ class StatusService:
         self._cached_status: tuple[tuple[int, str], float, RunStatus] | None = None
         self._path_scores: dict[int, float] = {}
         self._is_serving = False
-        self._running_time = self._unpaused_time = time.monotonic()
+        self._running_time, self._unpaused_time = time.monotonic(), -math.inf
         self._referee_times: dict[Contact, float] = {}  # of the latest answer
         self._heldout_errors: dict[Contact, str] = {}  # likewise
         self._task_counts: dict[Contact, int] = {}  # of the referees that answer

@@ -37,6 +37,7 @@ class FileAppeal(Message, frozen=True):
 class NodeAccount(Message, frozen=True):
     ledger_lines: list[str]
     appeal: Appeal | None
+    earlier_appeals: list[Appeal] = []
 
 
 class AccountAction(Statement, frozen=True):

@@ -39,7 +39,8 @@ class VolunteerService:
 
     def _describe_account(self, node_id: int) -> NodeAccount:
         state = self._coordinator.state
-        return NodeAccount(list(describe_node(state, node_id)), state.appeals.get(node_id))
+        appeals = state.appeals.get(node_id), state.earlier_appeals.get(node_id, [])
+        return NodeAccount(list(describe_node(state, node_id)), *appeals)
 
     async def _handle_account_request(self, _: Connection, request: GetNodeAccount) -> NodeAccount:
         await self._verify_statement(request.statement, LedgerStatement)

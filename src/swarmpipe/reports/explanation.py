@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 from swarmpipe.ledger.transfers import Totals
 from swarmpipe.reports.reasons import VOID_DESCRIPTIONS, describe_refusals
 from swarmpipe.reports.statements import NO_TOTALS, Period, Statements
-from swarmpipe.reports.step_times import estimate_step_s, estimate_step_time
+from swarmpipe.reports.step_times import estimate_last_step, estimate_step_s, estimate_step_time
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.runtime.formatting import format_time
@@ -90,15 +90,18 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
             remaining_s = max(0.0, balance.last_work_s + holding_s - state.training_s)
             step_s = max(estimate_step_s(state), state.config.optimizer.step_interval_s)
             final_step = min(final_step, state.step + math.ceil(remaining_s / step_s) + 1)
-        if total_steps := state.config.optimizer.total_steps:
-            final_step = min(final_step, max(state.step, total_steps + state.skipped_step_count))
+        if (last_step := state.step if state.has_training_ended else estimate_last_step(state)) is not None:
+            final_step = min(final_step, max(state.step, last_step))
         lines.append(
             f"the latest {balance.stake:,} credits are in escrow while the node works; if it stops now, "
             f"they are final at {_describe_step(state, final_step)}"
         )
     for reason, amount in balance.void_credits.items():
         if amount:
-            description = VOID_DESCRIPTIONS.get(reason, "an earlier release voided it")
+            is_overturned = reason == "flagged" and not balance.is_flagged
+            description = VOID_DESCRIPTIONS.get(
+                "overturned" if is_overturned else reason, "an earlier release voided it"
+            )
             lines.append(f"{amount:,} credits void ({reason}): {description}")
     if balance.totals.compensated:
         lines.append(f"{balance.totals.compensated:,} held or void credits are compensated by the operator's decision")
@@ -112,7 +115,9 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
 def _describe_hold(state: RunState, node_id: int) -> str:
     balance = state.ledger.get_balance(node_id)
     checks = [check.opened for check in balance.open_checks.values()]
-    if balance.has_overdue_check or state.phase == "finished":
+    if not balance.totals.held and balance.has_overdue_check:
+        advice = "They would hold new credit until the worker answers them"
+    elif balance.totals.held and (balance.has_overdue_check or state.phase == "finished"):
         advice = (
             "Start the worker with the same directory and leave it connected: its answer releases them, however late. "
             "If that directory is lost, ask the operator to compensate them"
@@ -124,7 +129,8 @@ def _describe_hold(state: RunState, node_id: int) -> str:
 
 
 def _describe_step(state: RunState, step: int) -> str:
-    return f"step {step}" + (f" (about {format_time(estimate_step_time(state, step))})" if state.step >= 0 else "")
+    has_time = state.step >= 0 and (step <= state.step or not state.stop_reason)
+    return f"step {step}" + (f" (about {format_time(estimate_step_time(state, step))})" if has_time else "")
 
 
 def describe_flag(state: RunState, node_id: int) -> list[str]:

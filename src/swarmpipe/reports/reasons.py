@@ -13,6 +13,7 @@ REFUSAL_DESCRIPTIONS = {
 }
 VOID_DESCRIPTIONS = {
     "flagged": "the referee proved a statement of this node false",
+    "overturned": "they belong to the disputed updates, which the overturn of the flag does not restore",
     "forfeited": "`join --forfeit-audits` gave it up for a check without evidence; the operator may compensate it",
 }
 

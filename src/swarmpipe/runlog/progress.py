@@ -21,6 +21,7 @@ class StepPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     round_trip_s: float
     training_loss: float = 0.0
     follows_pause: bool = False  # or a rollback, which also stops training
+    step_interval_s: float = 0.0
 
 
 class LossPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):

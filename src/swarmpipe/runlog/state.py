@@ -117,6 +117,7 @@ class RunState(msgspec.Struct):
     convictions: dict[int, Flag] = {}  # By node id. Those of NodesConvicted, until they become flags.
     recent_flag_steps: dict[int, int] = {}  # Of the flags within flag_lifetime_steps, by node id. Workers get these.
     appeals: Table[int, Appeal] = msgspec.field(default_factory=Table)  # each node's latest
+    earlier_appeals: Table[int, list[Appeal]] = msgspec.field(default_factory=Table)  # answered; the oldest first
     open_appeal_ids: set[int] = set()
     invites: Table[bytes, InviteRecord] = msgspec.field(default_factory=Table)
     revoked_invite_ids: set[bytes] = set()

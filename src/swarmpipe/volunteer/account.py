@@ -71,7 +71,8 @@ class _Lab:
 async def describe_account(directory: Path) -> str:
     lab = _Lab.from_directory(directory)
     _, account = await lab.call_any(GetNodeAccount(lab.sign_statement(LedgerStatement())), NodeAccount)
-    lines = [*account.ledger_lines, *(_describe_appeal(account.appeal) if account.appeal else [])]
+    appeals = filter(None, [*account.earlier_appeals, account.appeal])
+    lines = [*account.ledger_lines, *(line for appeal in appeals for line in _describe_appeal(appeal))]
     return "\n".join(map(escape_text, lines))
 
 

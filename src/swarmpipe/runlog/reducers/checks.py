@@ -39,8 +39,10 @@ def reduce_checks(state: RunState, entry: entries.Entry, records: Sequence[Stage
             _answer_appeal(state, entry.node_id, OVERTURN_ANSWER)
             state.ledger.apply_overturn(state.step, state.entry_count + 1, entry.node_id)
         case entries.AppealFiled():
-            state.appeals[entry.appeal.node_id] = entry.appeal
-            state.open_appeal_ids.add(entry.appeal.node_id)
+            if previous := state.appeals.get(node_id := entry.appeal.node_id):
+                state.earlier_appeals[node_id] = [*state.earlier_appeals.get(node_id, ()), previous]
+            state.appeals[node_id] = entry.appeal
+            state.open_appeal_ids.add(node_id)
         case entries.AppealAnswered():
             _answer_appeal(state, entry.node_id, entry.answer)
 

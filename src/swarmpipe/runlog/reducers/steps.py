@@ -64,7 +64,8 @@ def _apply_step(state: RunState, entry: entries.StepSaved, records: Sequence[Sta
         state.training_s += min(max(0.0, elapsed_s), MAX_COUNTED_INTERVALS * entry.step_interval_s)
     state.last_saved = entry
     figures = state.token_count, entry.worker_count, entry.round_trip_s, entry.training_loss
-    append_point(state.progress.steps, StepPoint(entry.step, entry.unix_time, *figures, state.progress.was_paused))
+    point = StepPoint(entry.step, entry.unix_time, *figures, state.progress.was_paused, entry.step_interval_s)
+    append_point(state.progress.steps, point)
     state.progress.was_paused = False
     state.batches.close_leases(
         max(state.min_version, entry.step - config.pipeline.max_staleness), config.model.stage_count

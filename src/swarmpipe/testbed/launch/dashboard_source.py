@@ -61,10 +61,11 @@ class RemoteStatusSource:
             status = create_status(state, Observations(unix_time=time.time()))
             return replace(status, is_final=True, notice=notice, goodput_tokens_per_s=0.0)
         status = await self._client.query(GetStatus(), RunStatus)
-        if status.progress is None and self.scenario_times:
+        if status.progress is None and self.scenario_times and not status.has_ended:
             start_time, end_time = self.scenario_times
             progress = min(1.0, (time.time() - start_time) / (end_time - start_time))
-            return replace(status, progress=progress, estimated_end_unix_time=max(end_time, status.unix_time))
+            expected_time = None if status.is_paused else max(end_time, status.unix_time)
+            return replace(status, progress=progress, estimated_end_unix_time=expected_time)
         return status
 
     async def find_accounts(self, query: str) -> AccountMatches:

@@ -1,4 +1,4 @@
-"""Open bugs of a volunteer's login service and page."""
+"""The volunteer's page while the lab, the worker or `volunteer open` does not answer."""
 
 import contextlib
 import shutil
@@ -9,7 +9,6 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from tests.dashboard.test_browser import BROWSER_FLAGS
-from tests.known_bugs.marks import mark_open, require_setup
 
 CREDIT = {"final": 5, "pending": 0, "held": 0, "void": 0, "compensation": 0, "open_audit_count": 0}
 MACHINE = {"node_id": 100, "state": "working", "release": "1.0", "credit": CREDIT, "is_counted": True}
@@ -36,7 +35,7 @@ def open_page():
         page.clock.install()
         page.goto("http://127.0.0.1/")
         page.wait_for_selector("#machines tr")
-        require_setup(page.inner_text("#state") == "working", "a working machine")
+        assert page.inner_text("#state") == "working", "a working machine"
         yield page, handlers
 
 
@@ -46,19 +45,15 @@ def advance_clock(page, duration_s):
         page.wait_for_timeout(20)
 
 
-@pytest.mark.known_bug
-@mark_open("pages-s2: an error leaves the account's figures unchanged")
 def test_page_shows_no_machine_as_working_while_the_lab_is_down():
     with open_page() as (page, handlers):
         handlers["account"] = lambda route: route.fulfill(status=503, body="no coordinator answered")
         advance_clock(page, 60)
-        require_setup(page.inner_text("#account-error"), "the error")
+        assert page.inner_text("#account-error"), "the error"
         assert "working" not in page.inner_text("#machines")
 
 
-@pytest.mark.known_bug
 @pytest.mark.parametrize("fault", ["hung worker", "hung server", "ended server"])
-@mark_open("pages-s3, pages-s4: the page ignores the age of the state, and its requests have no timeout")
 def test_page_does_not_show_an_old_state_as_working(fault):
     with open_page() as (page, handlers):
         status = WORKER | {"updated_unix_time": time.time() - 600}
@@ -71,8 +66,6 @@ def test_page_does_not_show_an_old_state_as_working(fault):
         assert page.inner_text("#state") != "working"
 
 
-@pytest.mark.known_bug
-@mark_open("pages-s12: one text answers every name")
 def test_saved_public_name_is_confirmed():
     with open_page() as (page, handlers):
         handlers["account"] = lambda route: route.fulfill(json=ACCOUNT | {"public_name": "Ada"})
@@ -80,3 +73,15 @@ def test_saved_public_name_is_confirmed():
         page.get_by_role("button", name="Save name").click()
         expect(page.locator("#listing-result")).not_to_be_empty()
         assert "not listed" not in page.inner_text("#listing-result")
+
+
+def test_page_recovers_with_its_server_and_uses_the_clock_of_the_server():
+    with open_page() as (page, handlers):
+        handlers["worker"] = lambda route: route.abort()
+        expect(page.locator("#machines")).to_contain_text("unknown", timeout=60_000)
+        assert page.get_by_role("button", name="Pause").is_disabled()
+        status, headers = WORKER | {"updated_unix_time": 0.0}, {"Date": "Thu, 01 Jan 1970 00:00:05 GMT"}
+        handlers["worker"] = lambda route: route.fulfill(json=status, headers=headers)
+        advance_clock(page, 20)
+        for selector in ("#state", "#machines"):
+            expect(page.locator(selector)).to_contain_text("working", timeout=60_000)

@@ -118,7 +118,8 @@ def list_input_files(
         for path, parts in items:
             is_in_dataset = any(parts[:count] in datasets for count in range(len(parts)))
             is_description = bool(parts) and _is_description(path, file_format)
-            if is_in_dataset or is_description or any(map(METADATA_PATTERN.fullmatch, parts)):
+            is_metadata = any(map(METADATA_PATTERN.fullmatch, parts)) or (bool(parts) and _may_be_marker(path))
+            if is_in_dataset or is_description or is_metadata:
                 skipped_paths.append(path)
             elif path.suffix.lower() in UNFINISHED_SUFFIXES and parts:
                 raise UserError(f"{path} is an unfinished upload; complete it, delete it or pass it as an input")
@@ -155,6 +156,12 @@ def _is_metadata(entry: Path, file_format: str | None, output_directory: Path | 
 
 def _is_description(path: InputPath, file_format: str | None) -> bool:
     return file_format != "files" and bool(DESCRIPTION_PATTERN.fullmatch(remove_compression_suffix(path).name))
+
+
+def _may_be_marker(path: RemotePath) -> bool:
+    """A bucket's listing shows the marker of an empty directory as an empty file. Neither has a document."""
+    suffixes = *FORMATS_BY_SUFFIX, *DECOMPRESSORS, *UNFINISHED_SUFFIXES
+    return path.root.startswith("s3://") and not path.byte_count and path.suffix.lower() not in suffixes
 
 
 def _is_hub_cache(directory: Path) -> bool:

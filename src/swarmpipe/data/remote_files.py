@@ -45,7 +45,7 @@ class RemotePath:
     def fetch_range(self, start: int, stop: int) -> bytes:
         with _report_errors(str(self)):
             if self.root.startswith("hf://"):
-                data = bytes(_open_hub().cat_file(str(self), start, stop))
+                data = bytes(_open_hub().cat_file(str(self), start, stop, cache_type="none"))  # no read-ahead
             else:
                 options = {"range": (start, stop)} | ({"if_match": self.version} if self.version else {})
                 data = bytes(_open_bucket(self.root).get(str(self.key), options=options).bytes())

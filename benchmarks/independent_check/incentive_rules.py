@@ -37,7 +37,7 @@ class IncentiveRules:
             pending[node_id] += credit * ((row["target"] == "pending") - (row["source"] == "pending"))
             self.require(row["source"] != "final" and pending[node_id] >= 0, "promise 4: a transfer is invalid", row)
             if row["target"] == "final" and credit and log.import_count <= int(row["entry_index"]) < log.finish_index:
-                is_working = any(step - log.holding_steps + 1 < other < step for other in work_steps.get(node_id, ()))
+                is_working = any(log.is_holding(other, step) for other in work_steps.get(node_id, ()))
                 self.counts["releases of credit to working nodes"] += is_working
                 if is_working and pending[node_id] < min_stake:
                     self.require(False, "rule 5: credit is final without a stake behind it", row, pending[node_id])

@@ -65,6 +65,7 @@ class LogRules:
         self.lineages, self.discards_work, self.restore_count = {}, False, 0
         self.last_imported_step = -1
         self.audit_rates, self.holding_steps, self.import_count, self.finish_index = [], 0, 0, math.inf
+        self.holding_s, self.save_time, self.training_times = math.inf, None, {}  # training_times is by step
 
     def check_entries(self, entries):
         for self.entry_index, entry in enumerate(map(decode, entries)):
@@ -76,6 +77,7 @@ class LogRules:
             case "RunCreated":
                 self.max_staleness, self.stage_count = entry["config"]["max_staleness"], entry["config"]["stage_count"]
                 self.audit_rates, self.holding_steps = [entry["config"]["audit_rate"]], entry["config"]["holding_steps"]
+                self.holding_s = entry["config"].get("holding_s") or math.inf
             case "CreditImported":
                 self.add_imported_credit(entry)
             case "ImportFinished":
@@ -105,7 +107,20 @@ class LogRules:
                 self.restore_count += 1
                 self.is_log_complete &= entry["is_complete"]
             case "StepSaved":
+                self.add_training_time(entry)
                 self.check_step(entry)
+
+    def add_training_time(self, entry):
+        """A pause or an outage counts as at most three step intervals."""
+        elapsed_s = 0.0 if self.save_time is None else max(0.0, entry["unix_time"] - self.save_time)
+        previous_s, self.save_time = self.training_times.get(self.step, 0.0), entry["unix_time"]
+        self.training_times[entry["step"]] = previous_s + min(elapsed_s, 3 * entry["step_interval_s"])
+
+    def is_holding(self, work_step, step):
+        """Return whether the holding period of work_step certainly includes step."""
+        if not step - self.holding_steps + 1 < work_step < step:
+            return False
+        return self.training_times[step - 1] - self.training_times[work_step] < self.holding_s
 
     def add_imported_credit(self, entry):
         """An upgrade replaces the checks of the previous release with their results."""

@@ -18,3 +18,5 @@ The ledger uses the training time of a step's parent. A supervisor must stop cou
 **Test.** `tests/ledger/test_holding_period.py`. `swarmpipe check` computes the training time on its own.
 
 **What remains.** A run that already exists keeps counting steps. A flag's suspension and the retention of its evidence still last `holding_steps`.
+
+**Review.** The independent checker still counted only steps, and would have reported each release by `holding_s` as credit without a stake. It now computes the training time too (`tests/testbed/test_independent_check.py`).

@@ -2,16 +2,22 @@
 
 import shutil
 import signal
+from unittest import mock
 
 import pytest
 
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
+from swarmpipe.referee.stages import StageCopy
+from swarmpipe.replication.stored_steps import MissingStepError
+from swarmpipe.runlog.entries import InviteRevoked
 from tests.cli.commands import run_command
 from tests.cli.deployment import Deployment
 from tests.known_bugs.marks import mark_open, require_setup
 from tests.testbed.honest_cases import start_honest_case
+from tests.testbed.test_audit_route_cases import record_exits
 from tests.testbed.test_held_checks import wait_until_held
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
+from tests.testbed.test_lost_checkpoints import delete_checkpoints
 
 
 @pytest.mark.known_bug
@@ -48,3 +54,22 @@ def test_lossy_restore_leaves_no_honest_credit_held(tmp_path):
         status = run.wait_for_status(lambda status: status["has_ended"])
     require_setup(status["credit"]["final"], "final credit")
     assert status["credit"]["pending"] == 0
+
+
+@pytest.mark.known_bug
+@pytest.mark.parametrize("fault", ["older directory", "released step", "revoked invite"])
+@mark_open("K37: nobody has the evidence or the step, or the worker may read no weights")
+def test_worker_that_cannot_download_what_its_check_needs_is_paid(tmp_path, monkeypatch, fault):
+    with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}, has_trusted_invite=False) as case:
+        errors = record_exits(case, machine := delete_checkpoints(case))
+        case.wait_for_steps(10)
+        if fault == "older directory":  # It is from before the first update.
+            shutil.rmtree(machine.directory / "evidence")
+        elif fault == "released step":
+            monkeypatch.setattr(StageCopy, "load_step", mock.AsyncMock(side_effect=MissingStepError("released")))
+        else:
+            machine.is_revoked = True
+            case.operate_run(InviteRevoked(case.get_node(machine).invite_id))
+        case.world.start_machine(machine)
+        case.advance_time(90.0)
+    assert (errors, case.state.ledger.get_balance(case.get_node(machine).node_id).has_overdue_check) == ([], False)

@@ -56,8 +56,8 @@ def test_commented_values_are_the_defaults(tmp_path, dataset, model, length):
 def test_init_prints_the_rates_that_the_run_gets(path):
     set_value(path, "total_steps = 100000")
     output = run_command("init", path, "--output-directory", path.parent / "lab")
-    assert "learning_rate = 0.00301\n" in output and "activation_bits = 7\n" in output
-    assert LabDirectory.open(path.parent / "lab/admin").description.config.optimizer.learning_rate == 0.00301
+    assert "learning_rate = 0.0019\n" in output and "activation_bits = 7\n" in output
+    assert LabDirectory.open(path.parent / "lab/admin").description.config.optimizer.learning_rate == 0.0019
 
 
 @pytest.mark.parametrize(("options", "stage_count"), [((), 24), (("--stage-count", 12), 12)])

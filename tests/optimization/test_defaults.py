@@ -58,14 +58,42 @@ def create_tiny_config(**values):
         ({"total_steps": 10}, 1, 1),
         ({"tile_rows": 4}, 0.76, 1),
         ({"microbatch_size": 1}, 1, 1.37),
+        ({"max_staleness": 1}, 1, 1),
+        ({"max_staleness": 14}, 0.33, 0.25),
     ],
 )
 def test_default_rates_follow_the_shape_and_the_length(values, outer_ratio, local_ratio):
-    base, config = create_tiny_config(), create_tiny_config(**values)
+    base, config = create_tiny_config(vocabulary_size=1024), create_tiny_config(vocabulary_size=1024, **values)
     assert config.optimizer.learning_rate / base.optimizer.learning_rate == pytest.approx(outer_ratio, rel=0.02)
     assert config.optimizer.local_learning_rate / base.optimizer.local_learning_rate == pytest.approx(
         local_ratio, rel=0.02
     )
+
+
+@pytest.mark.parametrize(("max_staleness", "delay_ratio"), [(6, 2), (14, 4)])
+def test_delayed_steps_share_the_rates_of_one_step_of_a_shorter_run(max_staleness, delay_ratio):
+    expected = create_tiny_config(total_steps=2000).optimizer
+    delayed = create_tiny_config(total_steps=2000 * delay_ratio, max_staleness=max_staleness).optimizer
+    assert delayed.learning_rate * delay_ratio == pytest.approx(expected.learning_rate, rel=0.01)
+    assert delayed.local_learning_rate * delay_ratio == pytest.approx(expected.local_learning_rate, rel=0.01)
+    assert delayed.weight_decay == expected.weight_decay
+
+
+@pytest.mark.parametrize(
+    ("values", "vocabulary_size", "expected_ratio"),
+    [
+        ({}, 64, 0.63),
+        ({}, 256, 0.63),
+        ({}, 512, 0.79),
+        ({}, 49_152, 1),
+        ({"stage_count": 24}, 256, 0.955),
+        ({"width": 256}, 256, 1),
+    ],
+)
+def test_small_vocabulary_limits_both_rates(values, vocabulary_size, expected_ratio):
+    base, config = (create_tiny_config(vocabulary_size=size, **values).optimizer for size in (1024, vocabulary_size))
+    assert config.learning_rate / base.learning_rate == pytest.approx(expected_ratio, rel=0.01)
+    assert config.local_learning_rate / base.local_learning_rate == pytest.approx(expected_ratio, rel=0.01)
 
 
 def test_embedding_rate_rises_with_the_vocabulary_within_the_tested_range():
@@ -90,7 +118,7 @@ def test_formats_follow_the_length():
 
 @pytest.mark.parametrize(("query_key_norm", "expected_ratio"), [(False, 0.66), (True, 1.0)])
 def test_depth_lowers_the_rates_only_without_query_and_key_norms(query_key_norm, expected_ratio):
-    values = {"model": "tiny", "total_steps": 1000, "query_key_norm": query_key_norm}
+    values = {"model": "tiny", "total_steps": 1000, "query_key_norm": query_key_norm, "vocabulary_size": 1024}
     shallow, deep = (create_config(values | {"stage_count": count}).optimizer for count in (6, 24))
     assert deep.learning_rate / shallow.learning_rate == pytest.approx(expected_ratio, rel=0.01)
     assert deep.local_learning_rate / shallow.local_learning_rate == pytest.approx(expected_ratio, rel=0.01)

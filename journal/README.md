@@ -41,6 +41,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [half-the-time](half-the-time.md): the days for tokens and for steps, the window, what a discard costs, and why small swarms lose with experts
 - [run-length-multiplier](run-length-multiplier.md): why the multiplier rises up to 16,000 steps, what a flag costs, and the critical batch
 - [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
+- [stable-rates](stable-rates.md): rates that follow the delay and the vocabulary, and the cost of recomputed passes
 - [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state
 - [delay-and-compression](delay-and-compression.md): attempts to close the gap to synchronous Muon, and a long run against 0.2.0
 - [token-efficiency](token-efficiency.md): the gap to synchronous AdamW

@@ -111,6 +111,7 @@ def test_residual_rate_ratio_applies_to_the_output_and_down_projections():
 
 
 def test_local_rate_of_the_head_falls_with_the_vocabulary_size():
-    configs = [create_config({"model": "tiny", "stage_count": 2, "vocabulary_size": size}) for size in (256, 4096)]
+    values = {"model": "tiny", "stage_count": 2, "local_learning_rate": 0.001}
+    configs = [create_config(values | {"vocabulary_size": size}) for size in (256, 4096)]
     small_rate, large_rate = (get_local_rate(config, create_layout(config, 1).tiles[-1], 1.0) for config in configs)
     assert large_rate == pytest.approx(small_rate / 8)

@@ -5,6 +5,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from swarmpipe.referee.process import Referee, RefereeSettings
 from swarmpipe.testbed.cheaters.factory import CheatPlan, create_cheater_class
 from swarmpipe.testbed.emulation.compute import create_emulated_thread_class
 from swarmpipe.testbed.emulation.link import EmulatedLink
+from swarmpipe.testbed.emulation.window import compute_emulated_window_bytes
 from swarmpipe.testbed.history import get_true_time
 from swarmpipe.testbed.layout import get_node_directory
 from swarmpipe.testbed.node.conditions import RELOAD_SIGNAL, load_conditions
@@ -167,6 +169,7 @@ def create_slow_worker_class(thread_class: type[ComputeThread], link: ShapedLink
                 self.round_bytes = round(link.round_bytes)
                 # Sketches keep their real size, which would exhaust the budget of a tiny stage and stall its replays.
                 self._replica_budget = FetchBudget(sys.maxsize)
+                self.averager.compute_window = partial(compute_emulated_window_bytes, link, self.context.layout)
             await super().run()
 
         def create_heartbeat(self) -> Heartbeat:

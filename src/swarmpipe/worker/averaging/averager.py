@@ -32,7 +32,7 @@ from swarmpipe.worker.averaging.documents import DocumentReceiver
 from swarmpipe.worker.averaging.driver import RoundDriver
 from swarmpipe.worker.averaging.machine import StoreStep
 from swarmpipe.worker.averaging.prover import AggregatedTile, Prover, select_sketches
-from swarmpipe.worker.averaging.sender import TileSender
+from swarmpipe.worker.averaging.sender import TileSender, compute_window_bytes
 from swarmpipe.worker.averaging.tile_states import TileStates
 from swarmpipe.worker.context import Handlers, ReplicaContext
 from swarmpipe.worker.work_items import LocalUpdate
@@ -47,6 +47,7 @@ class Averager:
         self.round: RoundDriver | None = None
         self.result: RoundResult | None = None  # the latest
         self.store_step: Callable[[StoreStep], None] = lambda effect: None
+        self.compute_window: Callable[[float], int] = compute_window_bytes  # An emulation replaces it.
         self._round_changes = Notifier()
         self._previous_round: RoundDriver | None = None
         self._get_updates = get_updates
@@ -78,7 +79,7 @@ class Averager:
         self.states.apply_retention(set(plan.retained_prefixes))
         if len(self.states.sizes) < state_count:  # a tile without gradients can have a deleted state again later
             self.report_states()
-        sender = TileSender(context.endpoint, plan.schedule.timeout_s)
+        sender = TileSender(context.endpoint, plan.schedule.timeout_s, self.compute_window)
         create_own_sketches = functools.partial(self.create_sketches, context.node_id, plan.round_id)
         prover = Prover(context, plan, create_own_sketches, self.select_sketches)
         aggregator = Aggregator(context, plan, sender, self.states, prover, self.compute_sum, self.compute_aggregate)

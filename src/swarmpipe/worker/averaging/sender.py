@@ -52,12 +52,17 @@ class Transfer:
     on_delivered: Callable[[int], None] = lambda _: None
 
 
+def compute_window_bytes(upload_rate: float) -> int:
+    return int(min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, WINDOW_S * upload_rate)))
+
+
 class TileSender:
-    def __init__(self, endpoint: Endpoint, timeout_s: float) -> None:
+    def __init__(
+        self, endpoint: Endpoint, timeout_s: float, compute_window: Callable[[float], int] = compute_window_bytes
+    ) -> None:
         self._endpoint = endpoint
         self._timeout_s = timeout_s
-        self._window_bytes = int(min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, WINDOW_S * endpoint.get_upload_rate())))
-        self._free_bytes = self._window_bytes
+        self._window_bytes = self._free_bytes = compute_window(endpoint.get_upload_rate())
         self._waiters: list[tuple[Phase, int, int, asyncio.Future[None]]] = []
         self._waiter_numbers = itertools.count()
         self._finished_ids: set[int] = set()

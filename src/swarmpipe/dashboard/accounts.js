@@ -45,7 +45,7 @@ function createNode(node) {
 function createAccount(account) {
   const omittedCount = account.node_count - account.nodes.length;
   return createElement("div", "account", createElement("strong", "", account.account),
-    `: ${account.node_count ? formatCredit(account.credit) : "invited, but no machine has joined yet"}`,
+    `: ${account.node_count ? formatCredit(account.credit) : "invited, but no machine is credited to this account"}`,
     ...account.nodes.map(createNode),
     omittedCount ? `and ${omittedCount} more nodes; search for a node id` : "");
 }

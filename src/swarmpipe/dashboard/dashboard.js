@@ -147,14 +147,17 @@ function renderCharts(status) {
   renderTimeChart("worker-chart", [...workerCounts, [now, workerCount]], now, 1);
 }
 
+function renderDescription(status, isPublic) {
+  document.body.classList.toggle("operator", !isPublic);
+  document.body.classList.toggle("visitor", isPublic);
+  if (status.about.name) renderChildren("name", (document.title = status.about.name));
+  if (isPublic) renderAbout(status);
+}
+
 function renderStatus(status) {
   const summary = [`${status.model}, ${status.stages.length} stages`];
-  document.body.classList.toggle("operator", !status.is_public);
-  document.body.classList.toggle("visitor", Boolean(status.is_public));
-  if (status.about.name) renderChildren("name", (document.title = status.about.name));
-  if (status.is_public) {
-    renderAbout(status);
-  } else {
+  renderDescription(status, Boolean(status.is_public));
+  if (!status.is_public) {
     const leader = status.coordinators.find((coordinator) => coordinator.is_leader);
     summary.push(`learning rate ${status.learning_rate.toPrecision(3)}`, leader ? `leader ${leader.address}` : "no leader");
     renderOperatorPanels(status);
@@ -183,6 +186,8 @@ async function pollStatus() {
     renderStatus(latestStatus);
     refreshAccounts();
   } catch (error) {
+    // Only the portal serves about.json, also while the lab is down.
+    if (!latestStatus) fetchJson("about.json").then((description) => latestStatus || renderDescription(description, true), () => {});
     const isStarting = !latestStatus && Date.now() - receiveTime < MAX_AGE_MS;
     if (!isStarting && !isLastStatus(latestStatus)) renderOutage(error);
   }

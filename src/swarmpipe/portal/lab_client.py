@@ -4,6 +4,9 @@ import asyncio
 import contextlib
 import math
 import time
+from typing import Any
+
+import msgspec
 
 from swarmpipe.operations.portal_messages import GetPublicView, Identity, PublicView, RequestInvite, SignupResult
 from swarmpipe.portal.login import Login
@@ -44,6 +47,13 @@ class LabClient:
         if self._view is None or time.monotonic() > self._view_time + MAX_VIEW_AGE_S:
             raise UnavailableError("no coordinator answers")
         return self._view
+
+    def get_description(self) -> dict[str, Any]:
+        """Return the fields of the latest view that stay true while no coordinator answers."""
+        if self._view is None:
+            raise UnavailableError("no coordinator answers")
+        status = msgspec.json.decode(self._view.status_json, type=dict[str, msgspec.Raw])
+        return {name: msgspec.json.decode(status[name]) for name in ("about", "phase", "public_leaderboard")}
 
     async def request_invite(
         self, login: Login, terms_digest: bytes, public_name: str, has_lost_invite: bool

@@ -23,8 +23,11 @@ async def run_portal(directory: Path, address: Address, client_secret: str) -> N
     async def send_status(_: web.Request) -> web.Response:
         return web.Response(body=client.get_view().status_json, content_type="application/json")
 
+    async def send_description(_: web.Request) -> web.Response:
+        return web.json_response(client.get_description())
+
     application = create_application()
-    application.add_routes([web.get("/status.json", send_status)])
+    application.add_routes([web.get("/status.json", send_status), web.get("/about.json", send_description)])
     application.add_routes(SignupPages(client, client_secret, log_line).list_routes())
     mirror = ReleaseMirror(GatewayStore(endpoint, lab.description.coordinators), directory / "releases", log_line)
     application.add_routes([web.get("/releases/{name}", mirror.send_file)])

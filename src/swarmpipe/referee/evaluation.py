@@ -14,10 +14,11 @@ from swarmpipe.data.dataset import Dataset
 from swarmpipe.model.evaluation import forward_stages
 from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.referee_messages import ComputeStages, Evaluation, ReadTensor, StagesComputed, WriteTensor
+from swarmpipe.referee.heldout_reader import HeldoutReader
 from swarmpipe.referee.metrics import measure_norms
 from swarmpipe.referee.stages import AccountedThread, StageCopy
 from swarmpipe.runlog.referees import POLL_INTERVAL_S, RefereeMonitor
-from swarmpipe.runtime.arrays import Floats
+from swarmpipe.runtime.arrays import Floats, Tokens
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.storage.archive import DamagedArchiveError
 from swarmpipe.transport.endpoint import Endpoint, Priority
@@ -68,6 +69,7 @@ class Evaluator:
         self._stages = stages
         self._open_dataset = open_dataset
         self._threads = threads
+        self.reader = HeldoutReader[Tokens]()
         self._node_id = endpoint.credentials.peer.node_id
         self._buffers: dict[bytes, bytearray] = {}  # the input, and then the output, of each transfer
         endpoint.register(WriteTensor, lambda _, message: self._write_part(message), ["referee"])
@@ -153,21 +155,25 @@ class Evaluator:
             task.cancel()
 
     async def _compute_locally(self, evaluation: Evaluation, indices: range, inputs: Sequence[Floats]) -> Result:
-        config, step = self._get_config(evaluation.settings_step), evaluation.step
+        config, step, index = self._get_config(evaluation.settings_step), evaluation.step, evaluation.dataset_index
         is_cancelled, stages = False, self._stages[indices.start : indices.stop]
 
         async def open_steps(step: int) -> dict[int, TileReader]:
             return {stage.layout.stage_index: await stage.open_step(step) for stage in stages}
 
-        def compute() -> Result:
+        def read_tokens() -> Tokens:
             try:
-                tokens = self._open_dataset(evaluation.dataset_index).read_heldout(
+                tokens = self._open_dataset(index).read_heldout(
                     config, evaluation.split, evaluation.sequence_count, start=evaluation.first_sequence
                 )
             except UserError as error:
-                self.dataset_errors[evaluation.dataset_index, evaluation.split] = str(error)
+                self.dataset_errors[index, evaluation.split] = str(error)
                 raise MissingWeightsError(str(error)) from error
-            self.dataset_errors.pop((evaluation.dataset_index, evaluation.split), None)
+            self.dataset_errors.pop((index, evaluation.split), None)
+            return tokens
+
+        def compute() -> Result:
+            tokens = read_tokens() if further_tokens is None else further_tokens
             activations = inputs[0] if indices.start else None
             if evaluation.is_backward:
                 gradient = inputs[-1] if indices.stop < config.model.stage_count else None
@@ -186,6 +192,8 @@ class Evaluator:
 
         kind = "heldout" if evaluation.split == "report" else "probe"
         try:
+            # No loss is reported without that of the first dataset, so only the others have a timeout.
+            further_tokens = await self.reader.read_tokens(index, read_tokens) if index else None
             readers = await open_steps(step)
             parents = await open_steps(step - 1) if evaluation.is_backward and evaluation.has_parent else {}
             return await self._threads[evaluation.split].run(kind, compute)

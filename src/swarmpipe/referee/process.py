@@ -269,9 +269,13 @@ class Referee:
         """Evaluate the latest step, idling in between. Steps are skipped when they come faster."""
         state, step = self._state, -1
         meter = HeldoutMeter(state, self._evaluator, self.events.emit)
+
+        def get_busy_time() -> float:
+            return time.monotonic() - self._evaluator.reader.overdue_s
+
         while True:
             step = await self._wait_for_step(step + 1)
-            start_time, evaluation = time.monotonic(), create_evaluation(state, step)
+            start_time, evaluation = get_busy_time(), create_evaluation(state, step)
             if not (report := await self._measure_step(meter, evaluation)):
                 step -= 1  # a finished or paused run saves no later one
                 await asyncio.sleep(POLL_INTERVAL_S)
@@ -286,7 +290,7 @@ class Referee:
                 with contextlib.suppress(MissingWeightsError):
                     self._metrics.write_scalars(step, await self._evaluator.measure_norms(evaluation))
             if not is_loss_elevated(state, loss):  # otherwise the next losses decide whether the run pauses
-                idle_s = compute_idle_s(time.monotonic() - start_time)
+                idle_s = compute_idle_s(get_busy_time() - start_time)
                 await self._changes.wait_until(lambda: state.has_training_ended, idle_s)
 
     async def _measure_step(self, meter: HeldoutMeter, evaluation: Evaluation) -> ReportLoss | None:

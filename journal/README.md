@@ -144,6 +144,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [offline-upgrade](offline-upgrade.md): converting a stopped run once, with its credit as transfers
 - [log-growth](log-growth.md): a lab whose run is five months old
 - [command-times](command-times.md): the operator's commands on such a run, without a replay of its log
+- [stored-state](stored-state.md): a restore, a new process and a command on a backup start from a state that the log names
 - [held-credit](held-credit.md): transfers, and why cheating still loses money when silence only holds credit
 - [payouts](payouts.md): paying each credit once, through interruptions, restores and upgrades
 - [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab

@@ -81,4 +81,4 @@ These still grow with the log:
 | The first `check` | 22 and 36 | 3 to 5 h | It must read every record. A later one reads only the new steps, but took 79 s on `long` without any: it verifies the hashes of all old records |
 
 The restore is the worst, because training waits for it. Batching the writes would save at most a third. It needs a log that can start from a snapshot in the store, with the earlier entries copied later.
-That changes what a process must verify before it votes, so I did not begin it just before a release.
+That changes what a process must verify before it votes, so I did not begin it just before a release. [The stored state](stored-state.md) has since removed the replays.

@@ -9,12 +9,15 @@ import signal
 
 import pytest
 
+from swarmpipe.operations.runs import locate_run
+from swarmpipe.reports.statements import iterate_states
 from swarmpipe.runlog import follower, replica, state_writing
 from swarmpipe.runlog.entries import ObjectsReleased, RunRestored
 from swarmpipe.runlog.lab_directories import ARCHIVE_FILE_NAME, LabDirectory
 from swarmpipe.runlog.lab_records import put_lab_record
 from swarmpipe.runlog.replica import Replay, read_saves
 from swarmpipe.runlog.state_format import STATE_MANIFEST_PREFIX, STATE_PREFIX
+from swarmpipe.runlog.state_loading import load_stored_state
 from swarmpipe.runlog.state_writing import delete_replaced_states, put_state
 from swarmpipe.runlog.stored_log import get_record_key
 from swarmpipe.runtime.event_loop import run_event_loop
@@ -122,6 +125,20 @@ def test_export_of_a_period_replays_from_a_milestone(create_lab, monkeypatch):
     assert min(steps) > 12
 
 
+def test_directory_with_pending_records_needs_its_store_for_a_replay(create_lab):
+    (lab := create_lab()).save_work()
+    store_state(lab)
+    for directory in (lab.coordinators[0], lab.lab / "referee"):
+        with contextlib.closing(Archive(directory / ARCHIVE_FILE_NAME)) as archive:
+            assert use_store(lab.coordinators[0], lambda store: load_stored_state(store, archive))
+            use_store(lab.coordinators[0], lambda store: replica.update_archive(archive, store))
+    for options in (["--hops"], ["--to-step=1"]):
+        expected = run_command("ledger", "export", lab.directory, *options)
+        assert run_command("ledger", "export", lab.coordinators[0], *options) == expected
+    for command in (("check", lab.lab / "referee"), ("ledger", "export", lab.lab / "referee", "--hops")):
+        assert "has not copied all earlier records" in get_error(*command)
+
+
 def move_to_bucket(lab, url):
     set_store(lab, url)
     lab.write_stores()
@@ -172,8 +189,14 @@ def shorten_state_interval():
     state_writing.STATE_INTERVAL_STEPS = 3
 
 
-def shorten_pages():
-    follower.MAX_PAGE_ENTRY_COUNT = 8
+def report_loads():
+    """A follower looks for a stored state only if the log exceeds one page."""
+
+    async def load_and_report(*arguments, **options):
+        print(f"is_loaded={(is_loaded := await load_stored_state(*arguments, **options))}", flush=True)
+        return is_loaded
+
+    follower.MAX_PAGE_ENTRY_COUNT, replica.load_stored_state = 8, load_and_report
 
 
 def list_events(directory, name):
@@ -197,12 +220,16 @@ def test_lab_that_is_restored_from_a_stored_state_saves_steps_and_keeps_its_payo
         run_command("admin", "backup", run.lab, "--output-directory", backup)
         for name in ("coordinator-0", "referee"):
             run.stop_process(name, signal.SIGKILL)
+        with contextlib.closing(locate_run(str(backup)).open_archive(copies_records=True)) as archive:
+            *_, replayed_state = iterate_states(archive)
+        assert read_state(backup) == replayed_state and replayed_state.ledger.payouts.items
 
         run_command("admin", "restore", backup, run.path, "--output-directory", tmp_path / "new", "--yes")
         shutil.rmtree(run.lab), (tmp_path / "new").rename(run.lab)
-        run.start_command("coordinator-0", "coordinator", coordinator, prepare=shorten_pages)
-        run.start_lab("referee")
+        run.start_command("coordinator-0", "coordinator", coordinator, prepare=report_loads)
+        run.start_command("referee", "referee", run.lab / "referee", prepare=report_loads)
         run.wait_for_steps(3)
+        assert all("is_loaded=True" in run.read_log(name) for name in ("coordinator-0", "referee"))
         assert [run_command(*command) for command in exports] == expected
         run_command("ledger", "payout", run.lab, "--reprint=1", "--output", tmp_path / "reprint.csv")
         assert (tmp_path / "reprint.csv").read_bytes() == (tmp_path / "1.csv").read_bytes()

@@ -34,10 +34,11 @@ from swarmpipe.runlog.lab_directories import (
     parse_address,
 )
 from swarmpipe.runlog.replica import update_archive
+from swarmpipe.runlog.state_format import RECORDS_KIND
 from swarmpipe.runlog.state_loading import load_stored_state
 from swarmpipe.runlog.stored_log import fetch_entries, read_generation
 from swarmpipe.runtime.errors import UnavailableError, UserError
-from swarmpipe.storage.archive import Archive
+from swarmpipe.storage.archive import PENDING_REMEDY, Archive
 from swarmpipe.store.base import AbsentObjectError, Store
 from swarmpipe.store.locations import list_store_directories, open_store
 from swarmpipe.store.s3 import parse_url
@@ -178,8 +179,8 @@ class RunLocation:
 
 def require_records(archive: Archive) -> None:
     """Raises UserError if archive needs its store for earlier records."""
-    if archive.has_pending_ranges():
-        raise UserError(f"{archive.path} has not copied all earlier records yet; give the lab or a backup as RUN")
+    if archive.list_pending_ranges(RECORDS_KIND):
+        raise UserError(f"{archive.path} cannot be replayed: {PENDING_REMEDY}")
 
 
 def locate_run(run: str, admin_directory: Path = Path("lab/admin")) -> RunLocation:

@@ -23,6 +23,7 @@ VERIFY_ENTRY_COUNT = 256  # in each transaction of find_damaged_index
 _PENDING_PREFIX = "pending/"  # of the kind of the index row that stands for a PendingRange
 _PENDING_CONDITION = f"kind GLOB '{_PENDING_PREFIX}*'"
 _INDEX_SIZE = 8  # in bytes, of PendingRange.stop at the start of that row
+PENDING_REMEDY = "it has not copied all earlier records from the store yet, so give the lab or a backup as RUN"
 _REMEDY = "it is only a cache, so stop its process and move the file away with its -wal file"
 # A damaged header can give a value any type.
 _ENTRIES_QUERY = (
@@ -83,13 +84,13 @@ class PendingRange(NamedTuple):
 class DamagedArchiveError(UnavailableError, UserError):
     """A row does not match its hash. A command ends, while a process refuses one request and fetches the row again."""
 
-    def __init__(self, path: Path, description: str) -> None:
-        super().__init__(f"{path} lacks an intact copy of {description}; {_REMEDY}")
+    def __init__(self, path: Path, description: str, remedy: str = _REMEDY) -> None:
+        super().__init__(f"{path} lacks an intact copy of {description}; {remedy}")
 
 
 class MissingBlobError(DamagedArchiveError):
-    def __init__(self, path: Path, digests: list[bytes]) -> None:
-        super().__init__(path, f"stage record {digests[0].hex()[:16]}")
+    def __init__(self, path: Path, digests: list[bytes], remedy: str) -> None:
+        super().__init__(path, f"stage record {digests[0].hex()[:16]}", remedy)
         self.digests = digests
 
 
@@ -216,7 +217,7 @@ class Archive:
         blobs = list(map(self.get_blob, digests))
         if missing := [digest for digest, blob in zip(digests, blobs, strict=True) if blob is None]:
             self.missing_digests.update(missing)
-            raise MissingBlobError(self.path, missing)
+            raise MissingBlobError(self.path, missing, PENDING_REMEDY if self.has_pending_ranges() else _REMEDY)
         return [blob for blob in blobs if blob is not None]
 
     def save_snapshot(

@@ -48,7 +48,21 @@ My first version looked for a state whenever an empty process got two entries. T
 
 ## Results
 
-RESULTS
+`benchmarks/restore.py` writes a backup of 24 stages whose last 127 steps follow the stored state, which is the worst case. Its records have no tiles, and it restores to a directory.
+Measured in seconds, c72b20d6 and the first version of this change (9055b4f9, with the commits between them) side by side, each on one core of a busy machine, three runs each:
+
+| Workers | Steps | Version | `ledger export` of the backup | `admin restore` | Its coordinator's start | Then its referee's |
+|---|---|---|---|---|---|---|
+| 1,002 | 255 | Before | 7.7, 8.3, 7.9 | 30, 29, 29 | 9.7, 9.9, 10.7 | 12, 13, 13 |
+| | | After | 4.4, 4.5, 4.5 | 21, 20, 20 | 5.9, 6.0, 5.9 | 8, 8, 8 |
+| | 767 | Before | 35, 24, 27 | 83, 71, 78 | 46, 31, 31 | 38, 45, 40 |
+| | | After | 5.1, 6.1, 6.6 | 40, 41, 50 | 7.3, 6.0, 16.3 | 13, 14, 14 |
+| | 1,535 | Before | 50, 51, 62 | 121, 127, 140 | 66, 74, 68 | 89, 83, 83 |
+| | | After | 5.1, 6.7, 6.9 | 69, 79, 72 | 6.9, 7.4, 7.1 | 17, 18, 17 |
+| 4,008 | 255 | Before | 38, 39, 39 | 61, 67, 63 | 43, 43, 43 | 50, 60, 55 |
+| | | After | 20, 19, 21 | 35, 35, 45 | 23, 28, 26 | 28, 34, 30 |
+
+The restore still grows by 41 ms a step, which is the copy of about 29 objects. The referee's start grows too. It shares its core with the background copies of both processes, which I take for the cause, but did not isolate.
 
 The tests assert counts. At 1 and 100 times the history, a new process makes the same requests and applies the same entries, a restore and an export apply the same entries, and a restore within a bucket reads the same number of the log's objects.
 The bytes of the entries and of the state still grow, and so do listings. 62 simulated tests of wiped and failing labs also passed once with an interval of two steps.

@@ -17,11 +17,11 @@ A tile of `20b` (128 x 5,888), in ms. With 167 replicas, each does about 1,100 t
 | A sketch | 7.5 | The same, and the projection 2.4 |
 | The optimizer, on the aggregator and on the auditor | 49 | |
 
-That is 29 core-seconds a step (computed), or 2% of eight cores. Messages and signatures add about 1.5.
+That is 29 core-seconds a step (computed), or 2% of eight cores. Messages and signatures add about 2 (projected).
 
 In an emulation with 24 replicas and 990 tiles of one row, a worker took 2.7 core-seconds a step: 62% in the interpreter, 10% in the kernel, 9% in signatures and 5% in numpy and the native kernels (`perf`).
 In the profile of 4,008 workers, which took about 5, no function has over 4% of its own. A replica of 167 makes about 2,100 calls a round and answers as many, each with two timers (computed).
-It writes two files for each of its six tiles and a state for each that it audits. With 24 replicas, 64 s of a step had 22,000 system calls, of which 34 were `fsync`.
+It syncs the evidence of its six tiles, and writes the state of each tile that it aggregates or audits. With 24 replicas, 64 s of a step had 22,000 system calls, of which 34 were `fsync`.
 
 The supervisor was timed with the scripted members of `tests/coordinator/scripted_stage.py`: 167 replicas, 962 tiles of `20b`, and messages at the times of [a simulated round](wide-rounds.md). It has no TLS, hops or sampled checks.
 
@@ -30,7 +30,7 @@ The supervisor was timed with the scripted members of `tests/coordinator/scripte
 | 0.31 s | 0.12 | 0.09 | 0.08 | 0.06 | 0.06 | 0.04 | 0.74 to 0.79 |
 
 Its busiest second used a tenth of a core, and its longest call 56 ms. It sends 4 MB of assignments, since each repeats the contributors and their keys.
-The leader, the store and the referee read each tile a fixed number of times; I found no product of tiles and replicas there. None of these was changed.
+The whole lab, with the leader, the store and the referee, had 2% of the samples of a simulated step with 167 replicas. None of these was changed.
 
 ## Changes
 

@@ -58,6 +58,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [real-size-averaging](real-size-averaging.md): averaging 834M parameters at 40 Mbps
 - [tile-sketches](tile-sketches.md): what the check of a tile costs, from 3 replicas to 167, and who holds its state
 - [wide-rounds](wide-rounds.md): the phases of a round of 167 and 417 replicas, and what a pair of replicas costs
+- [tile-costs](tile-costs.md): what 960 tiles cost a worker and a supervisor, and the window of an emulation
 - [late-contributions](late-contributions.md): when a contribution overtakes the hops
 - [averaging-bits](averaging-bits.md): whitened 1-bit contributions, half-bit published tiles, and slow uplinks
 - [contribution-coding](contribution-coding.md): entropy-coded principal components, and two bits for the published vocabulary

@@ -10,7 +10,7 @@
 
 **Wrong guesses.** Cheaters and the number of replicas are not needed: two honest replicas a stage show it. Lowering the local rate alone makes it worse.
 
-**Cost.** Nothing at the default `max_staleness`. A run that raises it gets lower rates even if its round trip is short, and a very short run ends higher.
+**Cost.** Nothing at the default `max_staleness`. A run that raises it gets lower rates even if its round trip is short, which cost 0.075 nats at `max_staleness = 14`. Runs of only 60 steps with a round trip of 9 end 0.04 higher (both emulated).
 
 **Test.** `tests/optimization/test_delayed_training.py`, whose loss rises by 1.3 nats with the former rates, and `test_delayed_steps_share_the_rates_of_one_step_of_a_shorter_run`.
 

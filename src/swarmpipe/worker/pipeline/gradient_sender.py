@@ -63,6 +63,7 @@ class GradientSender:
     def _send_gradient(self, open_hop: OpenHop, attempts: Attempts, send_count: int = 1) -> None:
         state, send_time, backlog_s = self._state, self._state.now, self._state.replica.get_upload_backlog_s()
         contact, message = attempts[0]
+        open_hop.upload_count += 1
         upload_s = backlog_s + sum(map(len, message.chunks)) / state.replica.get_upload_rate()
 
         def handle_reply(error: UnavailableError | None) -> None:
@@ -90,7 +91,8 @@ class GradientSender:
                 self._send_gradient(open_hop, attempts, send_count + 1)
             elif len(attempts) == 1:
                 self._close_hop(open_hop)
-                if result == "unknown" and self._state.schedule_retry(open_hop):
+                may_retry = result == "unknown" and open_hop.upload_count < MAX_SEND_ATTEMPTS
+                if may_retry and self._state.schedule_retry(open_hop):
                     self._undelivered[open_hop] = message
             elif open_hop.retry_count:
                 self._check_receiver(open_hop, attempts[1:], 0)

@@ -94,6 +94,7 @@ class OpenHop:
     original: OriginalAttempt | None = None  # while the orphan goes or went to a substitute
     retry_count: int = 0  # of the orphan's repair, and then of the own gradient's return
     retry_time: float = 0.0
+    upload_count: int = 0  # of the own gradient, to all return_contacts and in all retries
     relay_count: int = 0  # of the gradients that the predecessor has relayed in a Repair
     is_reported: bool = False  # as late or lost
     abort: Abort | None = None

@@ -66,7 +66,7 @@ def run_variant(task):
     return {
         "variant": variant,
         "steps": state.step,
-        "paid_hops": len(paid_hops),
+        "paid_hops_per_s": round(len(paid_hops) / simulation.oracle.save_times[-1], 2),
         "begun_hops": len(begun_hops),
         "unpaid_share": round(causes.total() / len(begun_hops), 4),
         "causes": dict(causes.most_common()),

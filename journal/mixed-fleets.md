@@ -51,6 +51,36 @@ It is **unfinished**: a run needs 30 minutes of CPU time, and none reached the s
 
 `benchmarks/alternatives/fleet_window.patch` has the larger window, and an average that restarts when a capacity is confirmed. Neither has a result.
 
+## Why each class waits
+
+Simulated at c72b20d6, in the middle stages of seeds 1 and 2, from about 1,750 to 3,000 emulated seconds. Shares are of the capacities that the replicas measure, and times of their compute threads.
+
+| GFLOP/s; Mbps | A hop, s | Of the capacity | Used | Computing passes | No microbatch | Partial input | Uplink |
+|---|---|---|---|---|---|---|---|
+| 24,000; 300 | 0.6 | 31% | 88% | 83% | 0 | 10% | 0 |
+| 24,000; 100 | 1.5 | 20% | 92% | 31% | 10% | 42% | 11% |
+| 24,000; 40 | 4.5 | 8% | 86% | 9% | 48% | 20% | 18% |
+| 2,400; 100 | 4.8 | 10% | 89% | 78% | 11% | 2% | 0 |
+| 2,400; 40 | 4.9 | 17% | 75% | 65% | 17% | 3% | 3% |
+| 800; 40 | 14 | 8% | 57% | 48% | 40% | 1% | 0 |
+| 800; 20 | 14 | 4% | 40% | 34% | 55% | 0 | 1% |
+| 800; 10 | 18 | 3% | 20% | 14% | 79% | 0 | 1% |
+
+- **A GPU's wait for a partial input costs little.** Its uplink is its limit, and it reaches 86 to 92% of that.
+- **The slowest machines wait because the router minimizes delay.** A hop takes them 14 s, and the queue of any faster replica is under 5 s. They are 55% of the machines but 15% of the capacity, so their idle time is 8% of the fleet's.
+- **Unequal stages cost as much.** The slowest stage had 93% and 87% of the mean capacity, and carried 84% and 78% of its own. Saved hops confirm a capacity only by doubling, so the first plan moves GPUs by wrong figures.
+  A moved GPU then starts again at the median: one carried 4 to 9% of its capacity for four steps, and 82% in the sixth.
+- **An audit can take a GPU for most of a step.** Two in one stage spent 70% of one step so, their queues reached 74 and 91 s, and the goodput fell by a third for two steps.
+
+| Trial, one seed each | Goodput, of the mean stage's capacity | Outcome |
+|---|---|---|
+| `queue_factor = 3`, a window of 2.3 times the size | 79% against 80%, over three steps | The slowest class rose from 17 to 31%, and the fast ones only queued longer. Rejected |
+| Every reported capacity is believed after one saved step | 83% against 65% from step 5 on, and 88% from step 9 on. One plan balanced the stages to 96% | An upper bound: one cheater could then attract a stage's traffic |
+| A moved replica keeps its confirmed capacity | Not built | It is safe, but shortens only the start of a fleet whose GPU equals 25 of a stage's 20 machines. Neither the client's desktops nor its stages of 170 have that problem |
+
+The goal is still **missed**, and nothing was changed for it. At 3d4b637a, `benchmarks/fleet.py --duration-s 480` gives 80, 79 and 79% of the limits for seeds 1 to 3, with round trips of 18 to 20 s.
+The weakest stage has 90 to 94% of the mean limit, and the slowest three classes reach 28 to 57% of theirs. These runs are not paired with earlier ones, so they show no gain of any change.
+
 ## What limits fast desktops
 
 A desktop of 2,400 GFLOP/s at 40 Mbps uploads 731 MB in a step of 164 s (projected): 384 for hops, 287 for its round, and 60 for checks. Joiners take 11 more.

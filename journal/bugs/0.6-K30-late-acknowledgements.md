@@ -22,6 +22,9 @@ A successor acknowledges after its forward pass, so a queue makes that call time
 
 **Wrong guess.** I suspected that a timeout retires the connection, so that the check needs a new handshake. That holds only for relayed connections. The run has no record of why those checks failed, so it is not measured that 5.6 s suffice there.
 
+**Not adopted.** A sender can also abort the copy at the successor that it abandons (`benchmarks/alternatives/aborted_copies.patch`). In [the simulation of scale-2](0.6-scale-2-refused-repair-is-final.md), that left 3.9, 1.7 and 4.6% of the hops unpaid, against 2.1, 2.3 and 5.3%.
+Aborting a copy that has been forwarded would let any replica waste the later stages' work without blame.
+
 **Cost.** In `20b`, a microbatch that was sent to a replica without power is routed again 4 s later, and a repair starts 8 s later. New microbatches avoid that replica as soon as before.
 
 **Tests.** The last four of `tests/worker/test_repair.py`.

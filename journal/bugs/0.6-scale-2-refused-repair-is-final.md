@@ -26,6 +26,20 @@ A retry at a fixed interval would upload two tensors, 12 MB in `20b`, some forty
 
 **Cost.** A hop behind such a replica is dropped after up to 190 s instead of at once, and its predecessor uploads up to seven repairs. `StageView` has one more field.
 
+**Result.** The script's stalls dropped no hop, against 14 to 19 microbatches. `benchmarks/unpaid_hops.py` simulates 12 stages of 6 for 6 to 8 steps, with churn, two stalls of a tenth of the workers, and two cuts of a fifth.
+The second column includes [the fix of late acknowledgements](0.6-K30-late-acknowledgements.md). Each cell is one seed.
+
+| | c72b20d6 | Both fixes |
+|---|---|---|
+| Honest hops unpaid, seeds 4 to 6 | 5.5; 8.8; 6.8% | **2.1; 2.3; 5.3%** |
+| Of those, `lost_downstream` and `gradient_timeout` | 334; 268; 430 | 15; 5; 2 |
+| Refused as `duplicate_batch`, before any salvage | 23; 43; 30 | 0; 0; 6 |
+| Paid hops a second | 9.3; 7.4; 8.5 | 8.8; 8.6; 7.9 |
+| Unpaid with one cheater, seeds 2 and 3 | 14.4; 14.8% | 10.0; 9.0% |
+
+This fix alone gave 9.2% with seed 2. The goodput did not measurably rise. In seed 6, 152 hops were stale and 133 more completed but not saved. A cheater lies on a sixth of the paths here, and its flag explains most of the last row.
+
 **Tests.** `tests/worker/test_repair.py`, `test_hop_that_a_substitute_has_taken_costs_no_other_hop_of_its_update`, `test_node_learns_which_batch_of_its_refused_update_is_taken`.
 
 **What remains.** A replica that restarts and registers again before a gradient arrives has a session but not the hop, so it gets no substitute. A substitute that fails after its grant gets none either.
+The last stage still drops the claims that are open when its supervisor fails: about 300 microbatches in `20b` (projected).

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from swarmpipe.checker.lab_failures import VERDICT_DELAY_S
 from swarmpipe.coordinator.leader.save_delays import StoredVerdicts
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.referee.convictions import ConvictionStore
@@ -102,8 +103,13 @@ def test_further_verdicts_precede_the_repeated_step(tmp_path, released_ids, cras
     assert case.sum_credit(later_ids) == final_credit and case.state.last_saved.excludes_convicted_nodes
     round_ids = [event["round_id"] for event in case.list_events("round_started")]
     assert len(set(round_ids)) == len(round_ids)
-    violations = findings.list_violations()  # The fixture has concealed each verdict for at least one step.
-    assert len(violations) == CHEATER_COUNT and all("between the stored verdict" in text for text in violations)
+    # The fixture has concealed each verdict from step - 1. The checker permits that only within VERDICT_DELAY_S.
+    proposal_time = max(event["time"] for event in case.list_events("step_proposed") if event["step"] == step - 1)
+    verdicts = [event for event in case.list_events("convicted") if event["time"] + VERDICT_DELAY_S < proposal_time]
+    expected_ids, violations = {event["flagged_id"] for event in verdicts}, findings.list_violations()
+    assert len(violations) == len(expected_ids) > 0
+    for node_id in expected_ids:
+        assert any(f"between the stored verdict against node {node_id} " in text for text in violations)
 
 
 def test_repetition_sends_only_the_tiles_whose_aggregator_has_changed(tmp_path, released_ids, monkeypatch):

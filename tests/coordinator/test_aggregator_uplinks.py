@@ -75,6 +75,19 @@ def test_faster_uplink_aggregates_more_within_a_bound(member_count, rate, expect
     assert list_load_shares(records[-1]) == list_load_shares(records[1])
 
 
+@pytest.mark.parametrize(("slice_count", "expected_share"), [(0, 1 / 8), (2, 1.8 / 8)])
+def test_uplink_with_few_long_passes_aggregates_more(slice_count, expected_share):
+    stage = ScriptedStage()
+    stage.state.config = stage.state.config.replace_values(
+        weight_gradient_slice_count=slice_count, state_backup_steps=1
+    )
+    for node_id, member in stage.members.items():
+        report_upload_rate(member, 1e4, 0.1 if node_id == 100 else 0.5)
+    records = stage.save_steps(4)
+    assert list_load_shares(records[-1])[100] == pytest.approx(expected_share, abs=0.04)
+    assert list_load_shares(records[-1]) == list_load_shares(records[1])
+
+
 @pytest.mark.parametrize(
     ("typical_rate", "rate", "hop_share", "expected_ratios"),
     [

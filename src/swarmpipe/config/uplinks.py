@@ -12,8 +12,6 @@ SHORT_UPLOAD_FRACTION = 0.1  # of step_interval_s; a contribution that leaves so
 LONG_UPLOAD_FRACTION = 0.25  # the same for one that does; 20b takes 0.27 on an idle uplink of 40 Mbps
 ROUND_UPLINK_SHARE = 0.85  # A schedule leaves the rest of a rate to headers and to somewhat slower replicas.
 MIN_AGGREGATOR_RATIO = 0.7  # of the full rate; a thinner uplink needs its time for its own contribution
-MAX_LOAD_RATIO = 2.0  # of the median replica's tiles, since a rate is its replica's own word
-MAX_LOAD_SHARE = 0.4  # of a stage; a round fails if it loses half of the parameters
 MAX_HOP_SHARE = 2 / 3  # A round plans with at least the rest. A late contribution takes half of the uplink.
 
 
@@ -52,14 +50,3 @@ def list_size_ratios(uplinks: Sequence[Uplink], full_rate: float) -> list[float]
     """Return the share of a full contribution that each uplink delivers in time."""
     pace = get_pace(uplinks, full_rate)
     return [1.0 if uplink.spare_rate >= ROUND_UPLINK_SHARE * pace else uplink.spare_rate / pace for uplink in uplinks]
-
-
-def list_load_shares(rates: Sequence[float]) -> list[float]:
-    """Return each aggregator's share of the tiles, whose publication and proofs then take equally long on all."""
-    max_rate = MAX_LOAD_RATIO * statistics.median_low(rates)
-    weights = [min(rate, max_rate) for rate in rates]
-    other_weight = sum(weights) - max(weights)
-    max_weight = max(min(weights), other_weight * MAX_LOAD_SHARE / (1 - MAX_LOAD_SHARE))
-    weights = [min(weight, max_weight) for weight in weights]
-    total_weight = sum(weights)
-    return [weight / total_weight for weight in weights]

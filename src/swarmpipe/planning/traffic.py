@@ -10,11 +10,12 @@ from typing import NamedTuple
 
 from swarmpipe.config.pipeline import ACTIVATION_CHUNK_ROWS
 from swarmpipe.config.run import RunConfig
-from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO, Uplink, get_full_rate, list_load_shares, list_size_ratios
+from swarmpipe.config.uplinks import MIN_AGGREGATOR_RATIO, Uplink, get_full_rate, list_size_ratios
 from swarmpipe.model.layout import StageLayout, get_published_size, get_quantized_size
 from swarmpipe.optimization.contribution_format import get_contribution_size, get_mean_bit_ratio, get_size_ratio
 from swarmpipe.optimization.proof_format import count_proof_bytes, count_verification_bytes, prefers_sketches
 from swarmpipe.optimization.state import get_state_size
+from swarmpipe.optimization.tile_loads import list_load_shares
 from swarmpipe.planning.requirements import estimate_download_bytes, get_activation_size
 from swarmpipe.protocol.work import get_token_dtype
 
@@ -110,11 +111,12 @@ class StageTraffic:
         median_rate, upper_rate = statistics.median_low(all_rates), all_rates[3 * SAMPLE_COUNT // 4]
         full_rate = get_full_rate(median_rate, self.contribution_bytes, interval_s, upper_rate)
         min_rate = MIN_AGGREGATOR_RATIO * full_rate
-        rates = [uplink.rate for uplink in sample if uplink.rate >= min_rate]
+        aggregators = [uplink for uplink in sample if uplink.rate >= min_rate]
 
         def find_duty(uplink: Uplink) -> Duty:
             size_ratio = get_size_ratio(get_mean_bit_ratio(list_size_ratios([uplink, *sample], full_rate)[0]))
-            share = list_load_shares([uplink.rate, *rates])[0] * (len(rates) + 1) / len(rates)
+            shares = list_load_shares(self.layout, self.replica_count, [uplink, *aggregators])
+            share = shares[0] * (len(aggregators) + 1) / len(aggregators)
             return Duty(size_ratio, SAMPLE_COUNT * share * (uplink.rate >= min_rate))
 
         return list(map(find_duty, uplinks))

@@ -6,12 +6,13 @@ import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 
-from swarmpipe.config.uplinks import Uplink, get_full_rate, get_pace, list_load_shares, list_size_ratios
+from swarmpipe.config.uplinks import Uplink, get_full_rate, get_pace, list_size_ratios
 from swarmpipe.coordinator.offenses import OffenseTracker
 from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.stage_wiring import MAX_BARRED_SHARE
 from swarmpipe.optimization.contribution_format import get_contribution_size, get_mean_bit_ratio
+from swarmpipe.optimization.tile_loads import list_load_shares
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
@@ -142,6 +143,7 @@ class StageUplinks:
     def __init__(self, stage: StageEnvironment, members: Collection[Member]) -> None:
         self.median_rate = get_reported_median([member.pipeline.upload_rate for member in members]) or math.inf
         self._members = members
+        self._layout = stage.layout
         interval_s = stage.config.optimizer.step_interval_s
         upper_rate = sorted(map(self.get_rate, members))[3 * (len(members) - 1) // 4]
         self.full_rate = get_full_rate(self.median_rate, get_contribution_size(stage.layout), interval_s, upper_rate)
@@ -161,8 +163,8 @@ class StageUplinks:
         return {member.node_id: ratio for member, ratio in bit_ratios if ratio < 1}
 
     def select_load_shares(self) -> dict[Member, float]:
-        rates = [self.get_rate(member) if self.median_rate < math.inf else 1.0 for member in self._members]
-        return dict(zip(self._members, list_load_shares(rates), strict=True))
+        uplinks = self._list_uplinks() if self.median_rate < math.inf else [Uplink(1.0)] * len(self._members)
+        return dict(zip(self._members, list_load_shares(self._layout, len(uplinks), uplinks), strict=True))
 
     def _list_uplinks(self) -> list[Uplink]:
         return [Uplink(self.get_rate(member), member.pipeline.hop_share) for member in self._members]

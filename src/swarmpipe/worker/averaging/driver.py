@@ -99,6 +99,7 @@ class RoundDriver:
     def remove_replicas(self, node_ids: list[int]) -> None:
         self.sources = [contact for contact in self.sources if contact.node_id not in node_ids]
         self.machine.remove_replicas(node_ids)
+        self.aggregator.prover.lost_ids.update(node_ids)
         self._sender.stop_retries(node_ids)
         self.perform_effects()
 

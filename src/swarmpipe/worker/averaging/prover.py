@@ -61,6 +61,7 @@ class Prover:
         select_entries: SelectSketches,
     ) -> None:
         self.seed: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()  # ProveTiles brings it.
+        self.lost_ids: set[int] = set()  # These have left the round, so their inputs are opened without a wait.
         self._context = context
         self._plan = plan
         self._create_own_sketches = create_own_sketches
@@ -71,7 +72,8 @@ class Prover:
     async def prove_tiles(self, tiles: Sequence[AggregatedTile]) -> None:
         context, plan, seed = self._context, self._plan, await self.seed
         self._sketches = {item.tile.index: {} for item in tiles}
-        await self._collect_sketches({term.statement.signer_id for item in tiles for term in item.inputs}, seed)
+        contributor_ids = {term.statement.signer_id for item in tiles for term in item.inputs}
+        await self._collect_sketches(contributor_ids - self.lost_ids, seed)
         proofs, evidence_ids, false_sketches = [], [], []
         selections = await asyncio.gather(
             *(

@@ -104,6 +104,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [join-time](join-time.md): the sources of a download, returning workers, hashing in threads, and waking from sleep
 - [partition-rules](partition-rules.md): a stall after lost relays, and which rules a partition needs
 - [pilot-saves](pilot-saves.md): why a pilot of 150 machines saved a quarter of the steps
+- [spare-uplinks](spare-uplinks.md): what bounds a save of `20b`, and more tiles for the uplinks that hops leave free
 - [thin-uplinks](thin-uplinks.md): fewer bits from thin uplinks, and more tiles for fast ones
 - [referee-roots](referee-roots.md): hashing 160 GB a step without delaying its commit
 - [saturated-rounds](saturated-rounds.md): deadlines on saturated machines, saves with a flag, and the slowest joins

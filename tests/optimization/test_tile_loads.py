@@ -4,13 +4,13 @@ from swarmpipe.config.defaults import create_config
 from swarmpipe.config.uplinks import Uplink
 from swarmpipe.model.layout import create_layout, get_published_size
 from swarmpipe.optimization.contribution_format import get_contribution_size
-from swarmpipe.optimization.tile_loads import list_load_shares
+from swarmpipe.optimization.tile_loads import get_duty_ratio, list_load_shares
 
 LAYOUT = create_layout(create_config({"model": "20b", "stage_count": 24}), 1)
 
 
 def list_load_ratios(uplinks):
-    return [share * len(uplinks) for share in list_load_shares(LAYOUT, len(uplinks), uplinks)]
+    return [share * len(uplinks) for share in list_load_shares(uplinks, get_duty_ratio(LAYOUT, len(uplinks)))]
 
 
 def test_uploads_of_a_wide_stage_end_at_the_same_time():

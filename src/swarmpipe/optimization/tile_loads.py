@@ -18,13 +18,20 @@ MAX_LOAD_SHARE = 0.4  # of a stage; a round fails if it loses half of the parame
 DURATIONS = [index / 100 for index in range(400)]  # of a round, in contributions at the median spare rate
 
 
-def list_load_shares(layout: StageLayout, replica_count: int, uplinks: Sequence[Uplink]) -> list[float]:
-    """Return the share of the aggregator behind each uplink. The median rate must be finite.
+def get_duty_ratio(layout: StageLayout, replica_count: int) -> float | None:
+    """Return a mean aggregator's upload in contributions, or None if the loads must not follow the hops.
 
-    The shares follow the hops, which vary, only if those overtake a round and every state moves in each step anyway.
+    Those vary, so they count only if they overtake a round and every state moves in each step anyway.
     """
     if layout.config.pipeline.has_long_passes and get_backup_steps(layout, replica_count) == 1:
-        weights = _equalize_durations(uplinks, get_published_size(layout) / get_contribution_size(layout))
+        return get_published_size(layout) / get_contribution_size(layout)
+    return None
+
+
+def list_load_shares(uplinks: Sequence[Uplink], duty_ratio: float | None) -> list[float]:
+    """Return the share of the aggregator behind each uplink. The median rate must be finite."""
+    if duty_ratio is not None:
+        weights = _equalize_durations(uplinks, duty_ratio)
     else:
         max_rate = MAX_LOAD_RATIO * statistics.median_low(uplink.rate for uplink in uplinks)
         weights = [min(uplink.rate, max_rate) for uplink in uplinks]

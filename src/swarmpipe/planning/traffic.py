@@ -15,7 +15,7 @@ from swarmpipe.model.layout import StageLayout, get_published_size, get_quantize
 from swarmpipe.optimization.contribution_format import get_contribution_size, get_mean_bit_ratio, get_size_ratio
 from swarmpipe.optimization.proof_format import count_proof_bytes, count_verification_bytes, prefers_sketches
 from swarmpipe.optimization.state import get_state_size
-from swarmpipe.optimization.tile_loads import list_load_shares
+from swarmpipe.optimization.tile_loads import get_duty_ratio, list_load_shares
 from swarmpipe.planning.requirements import estimate_download_bytes, get_activation_size
 from swarmpipe.protocol.work import get_token_dtype
 
@@ -61,6 +61,10 @@ class StageTraffic:
     def published_bytes(self) -> float:
         """The mean replica uploads this much, since each tile goes to every other replica and to the lab."""
         return get_published_size(self.layout)
+
+    @cached_property
+    def duty_ratio(self) -> float | None:
+        return get_duty_ratio(self.layout, self.replica_count)
 
     @cached_property
     def verification_bytes(self) -> float:
@@ -115,7 +119,7 @@ class StageTraffic:
 
         def find_duty(uplink: Uplink) -> Duty:
             size_ratio = get_size_ratio(get_mean_bit_ratio(list_size_ratios([uplink, *sample], full_rate)[0]))
-            shares = list_load_shares(self.layout, self.replica_count, [uplink, *aggregators])
+            shares = list_load_shares([uplink, *aggregators], self.duty_ratio)
             share = shares[0] * (len(aggregators) + 1) / len(aggregators)
             return Duty(size_ratio, SAMPLE_COUNT * share * (uplink.rate >= min_rate))
 

@@ -12,7 +12,7 @@ from swarmpipe.coordinator.sessions import Member
 from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.stage_wiring import MAX_BARRED_SHARE
 from swarmpipe.optimization.contribution_format import get_contribution_size, get_mean_bit_ratio
-from swarmpipe.optimization.tile_loads import list_load_shares
+from swarmpipe.optimization.tile_loads import get_duty_ratio, list_load_shares
 from swarmpipe.runlog.entries import StageRecord
 from swarmpipe.runlog.messages import ReplicaStatus, StageTraffic
 
@@ -164,7 +164,8 @@ class StageUplinks:
 
     def select_load_shares(self) -> dict[Member, float]:
         uplinks = self._list_uplinks() if self.median_rate < math.inf else [Uplink(1.0)] * len(self._members)
-        return dict(zip(self._members, list_load_shares(self._layout, len(uplinks), uplinks), strict=True))
+        shares = list_load_shares(uplinks, get_duty_ratio(self._layout, len(uplinks)))
+        return dict(zip(self._members, shares, strict=True))
 
     def _list_uplinks(self) -> list[Uplink]:
         return [Uplink(self.get_rate(member), member.pipeline.hop_share) for member in self._members]

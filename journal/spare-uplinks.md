@@ -35,12 +35,12 @@ The mean of the saves after the first, three or four in a run, each of which can
 | The same, once a late contribution takes only half of an uplink | * Client's, 9 | 123 | 116 | 5.89; 5.79 |
 | | With crashes, 8 | 123 | 121 | 5.10; 5.23 |
 | **A proof does not wait for a departed contributor,** on top of that | With crashes, 8 | 121 | 116 | 5.23; 5.52 |
-| Both | With crashes, 10 | KB | KA | KH |
+| Both | With crashes, 10 | 121 | 120 | 5.37; 5.29 |
 | Fetching the last tiles at the pace of the others, before the schedule ends (`benchmarks/alternatives/early_fetch.patch`) | All at 40 Mbps, 5 | 125 | 126 | 5.46; 5.24 |
 | | With crashes, 8 | 123 | 116 | 5.10; 5.40 |
 | Fetching them once 90% have arrived | All at 40 Mbps, 5 | 125 | 127 | 5.46; 5.51 |
 
-Seed 3 was used to choose the rule. **The loads shorten a calm save by 6 to 11% if a fifth of the uplinks are fast, and by nothing measurable if all are equal.** No gain in goodput or steps is shown: these pipelines are too short for the save to bound a step.
+Seed 3 was used to choose the rule. **The loads shorten a calm save by 6 to 11% if a fifth of the uplinks are fast, and by nothing measurable if all are equal.** With crashes, the gains of both changes are within the noise: a crash costs a stage of 30 five times the opened inputs that it costs one of 160. No gain in goodput or steps is shown: these pipelines are too short for the save to bound a step.
 
 - An aggregator gets between half and twice the mean load. Loads in proportion to the spare rate would hardly help, because the contribution takes most of that rate (arithmetic).
 - A first version gave twice the load to any idle uplink, and gained 11% with seed 3 too. But a load also downloads a contribution's bytes, and downlinks are unknown, so a load above the mean is bounded by the spare rate over the median one.

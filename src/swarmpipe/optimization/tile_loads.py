@@ -54,5 +54,8 @@ def _equalize_durations(uplinks: Sequence[Uplink], duty_ratio: float) -> list[fl
     def list_loads(duration: float) -> list[float]:
         return [min(max(MIN_LOAD_RATIO, (duration * ratio - 1) / duty_ratio), max(1.0, ratio)) for ratio in rate_ratios]
 
-    index = bisect.bisect_left(DURATIONS, len(uplinks), hi=len(DURATIONS) - 1, key=lambda item: sum(list_loads(item)))
+    def sum_loads(duration: float) -> float:
+        return sum(list_loads(duration))
+
+    index = bisect.bisect_left(DURATIONS, float(len(uplinks)), hi=len(DURATIONS) - 1, key=sum_loads)
     return list_loads(DURATIONS[index])

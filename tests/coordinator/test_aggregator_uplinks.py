@@ -88,6 +88,16 @@ def test_uplink_with_few_long_passes_aggregates_more(slice_count, expected_share
     assert list_load_shares(records[-1]) == list_load_shares(records[1])
 
 
+def test_report_whose_spare_rate_underflows_does_not_stop_a_stage_with_two_aggregators():
+    stage = ScriptedStage(3)
+    stage.state.config = stage.state.config.replace_values(weight_gradient_slice_count=2, state_backup_steps=1)
+    for node_id, member in stage.members.items():
+        report_upload_rate(member, 5e-324 if node_id == 100 else 1e4, 0.6)
+    create_heartbeat = stage.members[101].create_heartbeat
+    stage.members[101].create_heartbeat = lambda: msgspec.structs.replace(create_heartbeat(), max_connection_count=20)
+    assert list_load_shares(stage.save_steps(4)[-1]).keys() == {100, 102}
+
+
 @pytest.mark.parametrize(
     ("typical_rate", "rate", "hop_share", "expected_ratios"),
     [

@@ -48,7 +48,7 @@ def _equalize_durations(uplinks: Sequence[Uplink], duty_ratio: float) -> list[fl
     A load of 1 uploads duty_ratio contributions, and downloads one. Downlinks are unknown, so a load above 1 is bounded
     by the spare rate over the median one.
     """
-    median_rate = statistics.median_low(uplink.spare_rate for uplink in uplinks)
+    median_rate = max(1.0, statistics.median_low(uplink.spare_rate for uplink in uplinks))  # A report can round to 0.
     rate_ratios = [min(uplink.spare_rate / median_rate, MAX_LOAD_RATIO) for uplink in uplinks]
 
     def list_loads(duration: float) -> list[float]:

@@ -42,7 +42,7 @@ The hash proves that the leader computed the state, not that its reducers were r
 | The records of retained steps | Copy them first; on demand | On demand. I wrote the former first. It is 31,000 records for each process, and misses a step whose deletion was interrupted |
 | When a process loads it | When it opens its archive; with the first entries | With the first entries, after the check of the generation. At the opening, another run's bucket could fill the archive, and every start would wait for the store |
 | Old states | Keep two; keep all; also one of each 4,096 entries | The last. `ledger export --hops` and `--transfers` replay from one that is at least 18 steps before their period, since an update can pass its audit that long before its save |
-| A restore within a bucket | Read every old object; only list them | List them, unless a backup was given that could repair them. An absent entry is put back from its chunk, and an absent record is refused as before. Damage to an old record is found only when it is read |
+| A restore within a bucket | Read every old object; only list them | List them, unless a backup was given that could repair them. An absent entry is put back from its chunk, and an absent record is refused as before. Entry 0 [is read](bugs/0.6-r-state-1-damaged-first-entry.md), and the background copy [reports a damaged record](bugs/0.6-r-state-2-silent-record-loss.md) |
 
 My first version looked for a state whenever an empty process got two entries. That added requests to the start of every new lab, and would have shifted every seeded simulation.
 

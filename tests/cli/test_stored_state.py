@@ -26,7 +26,7 @@ from swarmpipe.store import locations
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.cli.stored_lab import StoredLab, read_state, use_store
-from tests.cli.test_restore_proof import URL, set_store
+from tests.cli.test_restore_proof import URL, FaultyBucket, set_store
 from tests.ledger.run_log import complete_check
 from tests.runlog.stored_history import CountingStore
 
@@ -183,6 +183,17 @@ def test_restore_within_a_bucket_repairs_or_refuses_a_loss_before_the_stored_sta
         assert f"Repaired {key}" in run_command(*command) and objects[key] == data
     else:
         assert f"the store lacks {key}" in get_error(*command)
+
+
+def test_restore_within_a_bucket_repairs_the_entry_that_a_new_coordinator_reads_first(create_lab, monkeypatch):
+    monkeypatch.setattr(locations, "S3Store", collections.defaultdict(FaultyBucket).__getitem__)
+    (lab := create_lab()).save_work()
+    store_state(lab)
+    move_to_bucket(lab, URL)
+    store = locations.S3Store(URL)
+    store.damaged_keys = {key := min(key for key in store.objects if key.startswith("log/"))}
+    assert f"Repaired {key}" in run_command(*lab.get_restore_command(source=URL), "--yes")
+    assert not store.damaged_keys
 
 
 def shorten_state_interval():

@@ -8,8 +8,8 @@ import pytest
 
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.store.original import mark_original
-from tests.cli.commands import capture_command
-from tests.cli.stored_lab import StoredLab
+from tests.cli.commands import capture_command, run_command
+from tests.cli.stored_lab import StoredLab, read_state
 from tests.ledger.run_log import create_restore
 from tests.ledger.test_payouts import create_paid_lab
 
@@ -45,3 +45,14 @@ def test_last_payout_none_pays_nothing_twice(tmp_path, monkeypatch):
     lab = create_paid_lab(tmp_path / "restored", monkeypatch, "ab", [1, 1])
     lab.append_entry(create_restore(is_complete=False))
     assert lab.pay_budget("100", "--last-payout=none") != paid
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the restored backup records the lab that has paid")
+def test_restore_asks_for_the_last_payout_after_a_lossy_restore_of_another_backup(lab):
+    lab.back_up()
+    other_backup = shutil.copytree(lab.backup, lab.root / "other-backup")
+    unreachable = lab.lab.rename(lab.root / "unreachable")
+    run_command(*lab.get_restore_command("--yes", source=other_backup, name="paying"))
+    unreachable.rename(lab.lab)
+    run_command(*lab.get_restore_command("--yes"))
+    assert read_state(lab.root / "new/coordinator-0").ledger.payouts.has_lost_history

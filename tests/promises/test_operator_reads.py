@@ -40,7 +40,7 @@ def create_coordinator(state, catch_up, handlers):
         log_read_time=time.monotonic(),
         get_pause_reasons=list,
         log=SimpleNamespace(catch_up=catch_up, find_missing_witness=str),
-        replica=SimpleNamespace(listeners=[]),
+        replica=SimpleNamespace(listeners=[], archive=SimpleNamespace(pending_loss="")),
         lab=SimpleNamespace(
             description=SimpleNamespace(coordinators=[], relays=[], referees=[], settings=LabSettings())
         ),

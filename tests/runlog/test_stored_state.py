@@ -14,8 +14,9 @@ from swarmpipe.runlog.replica import LogReplica, Replay, read_summaries, update_
 from swarmpipe.runlog.state_format import STATE_MANIFEST_PREFIX, STATE_PREFIX, fetch_state_manifest, get_state_key
 from swarmpipe.runlog.state_loading import load_stored_state
 from swarmpipe.runlog.state_writing import STATE_INTERVAL_STEPS, is_state_due
-from swarmpipe.runlog.stored_log import fetch_entries
+from swarmpipe.runlog.stored_log import fetch_entries, get_record_key
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
+from tests.dashboard.synthetic_run import SyntheticRun
 from tests.runlog.stored_history import StoredHistory, assert_equal_states, read_index, read_ledger
 from tests.storage.test_archive import execute_script
 from tests.store.contract import run_async
@@ -72,6 +73,22 @@ async def test_state_and_ledger_equal_those_of_a_full_replay(tmp_path, small_chu
     await copy_pending_history(log.store, started.archive)
     assert read_index(started.archive) == read_expected_index(log)
     assert list(replica.iterate_entries(started.archive)) == list(replica.iterate_entries(log.archive))
+
+
+@run_async
+async def test_lost_record_before_the_state_is_an_alert_until_the_store_has_it_again(tmp_path, small_chunks):
+    log = await create_history(tmp_path)
+    (save,) = replica.read_saves(log.archive, range(1, 2))
+    data = log.store.objects.pop(key := get_record_key(save.record_digests[0]))
+    archive = (await start_replica(log.store, tmp_path / "new"))[0].archive
+    task = asyncio.create_task(copy_pending_history(log.store, archive))
+    await wait_until(lambda: archive.pending_loss)
+    run = SyntheticRun(tmp_path / "status", stage_count=2, replica_count=8)
+    run.observed = {"record_loss": archive.pending_loss}
+    assert [key in alert.detail for alert in run.get_status().alerts if alert.kind == "store"] == [True]
+    await log.store.put(key, data)
+    await task
+    assert not archive.pending_loss
 
 
 @run_async

@@ -57,6 +57,10 @@ RELEASE_ACTION = (
     "Give the store space, or its key the right to delete. If an object is lost, `swarmpipe check` says what needs it, "
     "and `swarmpipe admin restore` can replace it from a backup. The leader retries by itself."
 )
+RECORD_ACTION = (
+    "Keep the earlier backups. `swarmpipe admin restore` with one as its source replaces the record. Training and "
+    "payouts continue, but `swarmpipe check` and a new backup need it."
+)
 BACKUP_ACTION = "Run `swarmpipe admin backup`, or read the output of the scheduled one."
 ROUND_ACTION = "The stage retries by itself. If this lasts, read events.jsonl of the coordinator that supervises it."
 
@@ -92,6 +96,9 @@ def list_alerts(
     if observations.release_fault:
         summary = "The leader cannot delete all old steps and evidence from the store"
         alerts.append(Alert("store", summary, RELEASE_ACTION, detail=observations.release_fault))
+    if observations.record_loss:
+        summary = "The store has lost the record of an earlier step"
+        alerts.append(Alert("store", summary, RECORD_ACTION, detail=observations.record_loss))
     for disk in [disk for disk in observations.disks if disk.free_bytes < MIN_FREE_FRACTION * disk.total_bytes]:
         if disk.free_bytes < AMPLE_BYTES + AMPLE_BYTES_PER_PARAMETER * count_parameters(state.config):
             summary = f"The disk of {disk.name} has {format_bytes(disk.free_bytes)} free"

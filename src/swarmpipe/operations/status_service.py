@@ -207,6 +207,7 @@ class StatusService:
             disks=[disk for _, disk in sorted(self._disks.items())],
             store_faults={index: fault for index, fault in sorted(self._store_faults.items()) if fault},
             release_fault=self._release_fault,
+            record_loss=coordinator.replica.archive.pending_loss,
             failed_etcd_endpoints=[key for key in failed if isinstance(key, str)],
             unlinked_indices=[key for key in failed if isinstance(key, int)],
             unreachable_supervisors=[contact for node_id, contact in supervisors.items() if node_id in unreachable_ids],

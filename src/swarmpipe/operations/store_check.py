@@ -89,7 +89,8 @@ async def verify_store(
     """
     verifier = _Verifier(store, archive, sources, report)
     log_keys, saved_steps, evidence_names = await _list_log_keys(store, archive, state, entry_count)
-    listed_keys = await _select_listed_keys(store, [key for index, key in log_keys if index < listed_entry_count])
+    # A new coordinator reads entry 0 before it looks for a stored state.
+    listed_keys = await _select_listed_keys(store, [key for index, key in log_keys if 0 < index < listed_entry_count])
     skipped_keys = set(listed_keys).difference(select_keys(listed_keys))
     if lost_keys := await verifier.repair_objects([key for _, key in log_keys if key not in skipped_keys]):
         return Verification(f"its log needs {len(lost_keys)} lost objects: {verifier.errors[lost_keys[0]]}")

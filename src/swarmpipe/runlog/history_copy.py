@@ -71,7 +71,10 @@ async def copy_index_rows(
 
 
 async def copy_pending_history(store: Store, archive: Archive) -> None:
-    """Return once archive has no pending range. The index precedes the records, and later ranges precede earlier."""
+    """Return once archive has no pending range. The index precedes the records, and later ranges precede earlier.
+
+    After a restore within a bucket, this is the first read of the earlier records, so it sets archive.pending_loss.
+    """
     while await archive.run_in_thread(archive.has_pending_ranges):
         for kinds in (INDEX_KINDS, [RECORDS_KIND]):
             ranges: list[PendingRange] = []
@@ -79,10 +82,14 @@ async def copy_pending_history(store: Store, archive: Archive) -> None:
                 for kind in kinds:
                     ranges += await archive.run_in_thread(archive.list_pending_ranges, kind)
             for item in sorted(ranges, key=lambda item: -item.stop):
-                with contextlib.suppress(UnavailableError, OSError):
+                try:
                     await _copy_range(store, archive, item)
+                except (UnavailableError, OSError) as error:
+                    if isinstance(error, LostObjectError):
+                        archive.pending_loss = str(error)
         if await archive.run_in_thread(archive.has_pending_ranges):
             await asyncio.sleep(RETRY_DELAY_S)
+    archive.pending_loss = ""
 
 
 async def _copy_range(store: Store, archive: Archive, item: PendingRange) -> None:

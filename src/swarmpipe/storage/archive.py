@@ -106,6 +106,7 @@ class Archive:
         self.has_damaged_entry = False
         self.has_damaged_index = False
         self.missing_digests: set[bytes] = set()
+        self.pending_loss = ""  # why the latest copy of the pending records found one of them lost in the store
         self._is_closed = False
         self._pin: tuple[Snapshot | None, int] | None = None  # with the entry count
         self._database = Database(path, _SCHEMA, read_only=read_only)

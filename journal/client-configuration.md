@@ -5,6 +5,7 @@
 1. *4,008 workers with the shape of `20b`.* Which phase of a step takes the time when 24 stages of 171 replicas exchange 960 tiles each, and what do churn, flags, a failover and a partition cost then?
    One machine cannot answer that: 210 such workers saturate 8 cores throughout a round, at 2 core-seconds each, so 4,008 need about 450 cores. The wait for the slowest of 24 stages, and a flag's effect on all of them, need all stages.
 2. *The same with the fixes of the pipeline.* Does the gain of 240 simulated workers hold with 171 replicas a stage and real sockets, and what do the faults cost? The first run ended before its faults.
+3. *The same without waits for repeated passes.* What do flags cost then, in steps and in pay? Three simulated stages of 40 to 68 replicas never waited, so they cannot answer that.
 
 ## The scenario, and what it is not
 

@@ -165,8 +165,8 @@ class LogRules:
         if node_id not in self.flagged_ids:
             check.outcome, check.auditor_ids = outcome, auditor_ids
             self.require(is_passed or forfeit, "rule 6: a forfeit has no signature", node_id)
-            is_allowed = self.observations.may_forfeit(node_id) or not self.observations.is_honest(node_id)
-            self.require(is_passed or is_allowed, "rule 1: a forfeit lacks consent", node_id)
+            is_allowed = is_passed or self.observations.may_forfeit(node_id) or not self.observations.is_honest(node_id)
+            self.require(is_allowed, "rule 1: a forfeit lacks consent", node_id)
             self.counts["forfeited checks"] += not is_passed
             self.forfeited_ids.update([node_id] * (not is_passed))
         elif not any(self.flags[node_id][FLAG_CHECK_INDEX:]):

@@ -17,6 +17,8 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [scale](scale.md): from 240 to 4,000 workers
 - [ten-thousand-workers](ten-thousand-workers.md): the run with every fault, why it missed its goodput, and what more volunteers buy
 - [where-the-time-goes](where-the-time-goes.md): each phase of a step with 10,000 busy workers, beside its limit
+- [client-configuration](client-configuration.md): 4,008 workers with the shape of `20b`, a pipeline that stalled in each round, the window, and waits after flags
+- [urgent-tensors](urgent-tensors.md): whether whole passes should overtake contributions
 - [slowest-cases](slowest-cases.md): the tails of rerouting, failover and saves under load
 - [planning](planning.md): the model behind `plan`, and its errors
 

@@ -51,3 +51,55 @@ and because the scenario had a fault of its own: the screen of an update cannot 
 
 **The bottleneck is the pipeline, not the save.** The save fits into its step. Workers wait 39% of the time, while a microbatch queues for 120 s, and a fifth of the work that they do is dropped.
 The log grew by about 20 MB a step, mostly checks of contributions, of which the false alarms had raised the number.
+
+## A late contribution stopped the pipeline
+
+**Wrong guesses.** I first suspected the two buffers for backward passes: a pass that waits for its next chunk holds one, which saturates wormhole-routed networks at about half their capacity.
+In 240 simulated workers, 64 buffers left 24% of the hops dropped, and reserving one for complete gradients left 17%. Half the window made it worse, at 26%.
+A throwaway queueing model of the scheduler and the router, without rounds, reached 85% of the capacity. So the cause was outside the pipeline.
+
+**The cause.** Ordered by the time since the plan, a stage's delay of a gradient had a 90th percentile of 8 to 10 s, but of 19 to 28 s from second 20 to 40, when a third as many passes ended.
+A contribution that is behind its schedule [overtook the hops](late-contributions.md) completely. The schedule leaves the hops the share that they had in the previous step, and nothing for fetches, so nearly every replica was behind.
+Each microbatch crosses 46 uplinks. One stopped stream times out in all later stages, the hops' measured share falls, and the next schedule is tighter still. Three stages, on which the rule was tested, showed none of that.
+
+Simulated: the scenario with 10 replicas a stage and no faults, from 300 s on, in emulated seconds. The first block has one seed and runs of 590 to 790 s, on which I chose; the second has two new seeds and 1,000 s.
+
+| While a contribution is late | Microbatches a second | Round trip: 50%; 99% | Hops dropped | Unpaid |
+|---|---|---|---|---|
+| It takes the whole uplink, as before | 0.99 | 170; 280 | 19% | |
+| It takes two thirds | 1.16 | 166; 265 | 5.4% | |
+| **It takes half** | 1.36 | 137; 215 | 0.2% | |
+| It takes nothing from the hops | 1.36 | 131; 217 | 0.4% | |
+| It always has a third, late or not | 1.39 | 135; 215 | 0.4% | |
+| Before, seeds 21 and 22 | 1.08, 1.07 | 181; 289 and 158; 268 | 15%, 14% | 5.3%, 4.9% |
+| **Half, alone** | **1.46, 1.38** | 144; 224 and 129; 208 | 0.3%, 0.0% | 0.4%, 0.2% |
+| And 0.7 times the window | 1.43, 1.29 | 104; 181 and 100; 186 | 0.4%, 0.2% | 0.3%, 0.2% |
+| And one slice of an audit for every four chunks | 1.45, 1.32 | 103; 173 and 100; 162 | 0.2%, 0.1% | 0.3%, 0.1% |
+
+Half gains 29 to 35% alone. It keeps some of the protection of busy replicas: in the queueing model, 1.5 to 2.8% of the contributions' bytes missed their deadline with it, and 2.4 to 5.0% without any priority.
+The reported wait and the timeouts count the halved rate. **It costs** these narrow stages saves of 120 to 130 s instead of about 100, which still fit their step.
+`test_averaging_that_is_first_takes_half_of_the_uplink_from_queued_tensors` replaces the test of the old priority.
+
+The slower audits gained 1 to 2%, which is noise, although the queueing model had 4.5% in wide stages. They delay verdicts by a quarter, so they were not kept.
+
+## The window
+
+A round trip of three quarters of a step was exempt from the critical batch, as if it cost no step. But that is the window over the *capacity*. At 80% of the capacity the mean is a whole step, and the slowest 2%, for which a cutoff waits, take 1.4.
+The time to a loss is proportional to `1 / goodput + step / critical batch`. These are its microseconds a token in the queueing model, with a critical batch of 5.4M tokens and one seed:
+
+| The window, in seconds of capacity | 80 | 100 | 120, as before | 150 |
+|---|---|---|---|---|
+| A mean hop of 3 s, so 22 s on the path | **42.2** | 44.0 | 46.3 | |
+| 6 s; 40 s | 49.1 | **48.6** | 51.7 | 57.3 |
+| 9 s; 58 s | 59.0 | 57.6 | **56.9** | 61.0 |
+| 15 s; 94 s | 85.0 | 79.5 | **77.5** | 77.9 |
+
+**My first rule was wrong.** I halved the exemption for all, having tried only the second row, and both later runs below have that rule. `plan` then showed 10% less goodput for slow desktops, and the last row confirmed it.
+Now queues may take a quarter of a step, within the old bound. That is the same window for the second row, within 7%, and the old one for the last row.
+In the calm simulations above, the smaller window lost 2 to 6% of the goodput, and **no shorter step was shown** in five steps. Its measured gain is the round trip, and with it the hops that a flag or a crash can reach.
+
+## Two faults of the tools
+
+- **The screen of an update** compares the cosines among a tile's rows. With one row, 1.4% of the screens of honest workers raised an alarm. Such a tile is no longer judged; its audits are unchanged. Tiles of a few rows were not measured.
+- **`plan` omitted the log's checks.** It printed 43 GB a month, or 2.6 MB a step. The second run added over 20 MB a step, mostly 5,000 checks of contributions of 2.4 KB each, of which 2 KB is the signed sketch. `plan` now counts them, and prints 250 GB at the default audit rate.
+  The log itself is no smaller: a statement that signs the hash of its sketch would save most of that, and changes a stored format.

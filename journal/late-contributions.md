@@ -27,3 +27,5 @@ Simulated, 1,700 emulated seconds, seeds 1, 2 and 3:
 | After | 0.03, 0.10, 0.19 | 192, 175, 181 | 7.0, 6.4, 6.6 |
 
 Steps are 4 to 9% shorter, and nearly every hop is saved and paid in full. **No gain in goodput is shown:** the hops now wait instead, and the seeds differ by more than the change.
+
+**This choice halved the goodput of 24 stages,** which three could not show. A late contribution now [takes only half of the uplink](client-configuration.md#a-late-contribution-stopped-the-pipeline).

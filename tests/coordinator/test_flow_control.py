@@ -75,6 +75,12 @@ def test_critical_batch_does_not_limit_a_round_trip_that_fits_in_the_minimum_ste
     assert get_total_window(capacities, token_count=0, step_interval_s=60) == get_total_window(capacities)
 
 
+@pytest.mark.parametrize(("hop_s", "expected_s"), [(6, 36 + 40), (16, 120)])
+def test_queues_beyond_the_critical_batch_take_a_quarter_of_a_step_and_round_trips_three_quarters(hop_s, expected_s):
+    settings = {"sequence_chunk_count": 4, "step_interval_s": 160, "token_count": 0}
+    assert get_total_window([[1 / hop_s] * 100] * 24, **settings) == pytest.approx(100 / hop_s * expected_s)
+
+
 def test_uploads_of_a_step_shrink_only_a_window_above_the_critical_batch():
     capacities, settings = [[10.0] * 3] * 8, {"link_s": 0.2, "step_upload_s": 1.0}
     assert get_total_window(capacities, token_count=0, **settings) == pytest.approx(30 * (0.8 + 1.4 - 1.0))

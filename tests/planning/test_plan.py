@@ -108,6 +108,12 @@ def test_command_plans_a_preset_and_a_scenario(tmp_path):
     assert "stage 1" in run_command("plan", path)
 
 
+def test_log_of_the_target_includes_the_checks_of_tiles_and_contributions():
+    """4,008 workers with these tiles added over 20 MB to the log in a step, at higher audit rates."""
+    monthly_gb = float(re.search(r"coordinator disk, a month +(\S+) GB", run_command("plan", "--model", "20b"))[1])
+    assert 12e6 < monthly_gb * 1e9 / (30 * 86400 / 160) < 20e6
+
+
 def test_shared_cores_limit_the_whole_swarm_and_not_its_smallest_stage():
     def estimate_goodput(replica_counts, core_share):
         swarm = Swarm(replica_counts=replica_counts, machines=[CPU_DESKTOP], churn_per_hour=0, core_share=core_share)

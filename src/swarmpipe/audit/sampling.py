@@ -24,6 +24,10 @@ MAX_SAMPLED_CONTRIBUTORS = 8  # of one sampled tile
 CERTAIN_CHECK_LOSS_RISE = 0.25  # In nats. This is half of the rise at which a run pauses itself.
 
 
+def count_sampled_contributors(contributor_count: int) -> int:
+    return min(MAX_SAMPLED_CONTRIBUTORS, math.ceil(contributor_count / CONTRIBUTORS_PER_SAMPLE))
+
+
 class Sampler:
     def __init__(self, stage: AuditContext, count_unsaved_hops: Callable[[int], int]) -> None:
         """count_unsaved_hops counts a node's admitted hops that the next step may credit. They are at stake too."""
@@ -135,7 +139,7 @@ class Sampler:
         return results
 
     def sample_contributors(self, node_ids: Collection[int]) -> list[int]:
-        count = min(MAX_SAMPLED_CONTRIBUTORS, math.ceil(len(node_ids) / CONTRIBUTORS_PER_SAMPLE))
+        count = count_sampled_contributors(len(node_ids))
         return sorted(node_ids, key=lambda _: self._stage.random.random())[:count]
 
     def _get_logged_alarm_step(self, node_id: int) -> int:

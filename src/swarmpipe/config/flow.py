@@ -6,9 +6,10 @@ from swarmpipe.config.run import RunConfig
 from swarmpipe.config.uplinks import MAX_HOP_SHARE
 
 CRITICAL_BATCH_COEFFICIENT = 12.0  # The critical batch is this many times the root of the trained tokens.
-# A window of this share of a step's capacity does not lengthen the steps. The slowest microbatches take over twice
-# that long, and must fit into max_staleness steps beside a save; journal/client-configuration.md.
-FREE_ROUND_TRIP_STEPS = 0.5
+FREE_ROUND_TRIP_STEPS = 0.75  # A mean round trip up to this share of step_interval_s does not lengthen the steps.
+# Of that, queues may take this much. The slowest microbatches wait several times as long as the mean, and the cutoffs
+# wait for those; journal/client-configuration.md.
+FREE_QUEUE_STEPS = 0.25
 LINK_DELAY_FACTOR = 2.0  # The window covers this many times the links' mean delay, because that delay varies.
 SAVE_STEP_SHARE = 0.75  # of step_interval_s. A longer save delays the next cutoff.
 # For each of a hop's tensors. A thinner uplink sends fewer bits, or lengthens the steps; journal/mixed-fleets.md.
@@ -52,7 +53,8 @@ def get_window_size(
     path_s = service_s / config.pipeline.sequence_chunk_count
     queue_factor = config.pipeline.queue_factor or (1 if config.pipeline.sequence_chunk_count > 1 else 2)
     full_size = capacity * (path_s + queue_factor * service_s + LINK_DELAY_FACTOR * link_s)
-    free_s = FREE_ROUND_TRIP_STEPS * config.optimizer.step_interval_s
+    interval_s = config.optimizer.step_interval_s
+    free_s = min(FREE_ROUND_TRIP_STEPS * interval_s, path_s + link_s + FREE_QUEUE_STEPS * interval_s)
     min_size = capacity * max((1 - core_wait_share) * (path_s + link_s) - step_upload_s, free_s)
     critical_size = get_critical_batch_tokens(config, token_count) / config.microbatch_tokens
     return min(full_size, max(min_size, critical_size / config.pipeline.sequence_chunk_count))

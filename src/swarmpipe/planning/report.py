@@ -2,9 +2,11 @@
 
 from collections.abc import Mapping
 
+from swarmpipe.audit.sampling import count_sampled_contributors
 from swarmpipe.config.rates import TOKENS_PER_PARAMETER
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import create_layout
+from swarmpipe.optimization.proof_format import SKETCH_BYTES, prefers_sketches
 from swarmpipe.planning.comparison import render_comparison
 from swarmpipe.planning.lab_requirements import estimate_lab_requirements
 from swarmpipe.planning.requirements import Requirements, estimate_requirements
@@ -22,6 +24,7 @@ RELAYED_PAIR_FRACTION = 0.15
 UPDATE_RECORD_BYTES = 50
 HOP_RECORD_BYTES = 5
 TILE_RECORD_BYTES = 80
+CHECK_RECORD_BYTES = 1300  # of the check of a tile or of a contribution to it, without a sketch
 
 
 def estimate_worker_requirements(config: RunConfig) -> Requirements:
@@ -64,6 +67,14 @@ def _estimate_token_count(config: RunConfig, estimate: Estimate, parameter_count
     return min(filter(None, limits), default=TOKENS_PER_PARAMETER * parameter_count)
 
 
+def _estimate_tile_log_bytes(config: RunConfig, swarm: Swarm) -> float:
+    """Return what a tile adds to the log in a step: its record, its sampled check, and those of its contributions."""
+    replica_count = max(swarm.replica_counts)
+    sketch_bytes = SKETCH_BYTES * prefers_sketches(create_layout(config, 1), replica_count)
+    contribution_bytes = count_sampled_contributors(replica_count) * (CHECK_RECORD_BYTES + sketch_bytes)
+    return TILE_RECORD_BYTES + config.verification.audit_rate * (CHECK_RECORD_BYTES + contribution_bytes)
+
+
 def _describe_swarm(
     config: RunConfig, swarm: Swarm, estimate: Estimate, token_count: float, tile_count: int, referee_share: float
 ) -> dict[str, str]:
@@ -76,9 +87,8 @@ def _describe_swarm(
     batch_rate = goodput / config.microbatch_tokens
     hop_rate = batch_rate * config.model.stage_count
     update_rate = min(hop_rate, worker_count * config.optimizer.local_steps / interval_s)
-    log_rate = (
-        update_rate * UPDATE_RECORD_BYTES + hop_rate * HOP_RECORD_BYTES + tile_count * TILE_RECORD_BYTES / interval_s
-    )
+    tile_bytes = _estimate_tile_log_bytes(config, swarm)
+    log_rate = update_rate * UPDATE_RECORD_BYTES + hop_rate * HOP_RECORD_BYTES + tile_count * tile_bytes / interval_s
     machines, step_count = swarm.machines, round(token_count / goodput / interval_s) if goodput else 0
     pairs = list(zip(machines, estimate.machines, strict=True))
     traffic_rate = sum(machine.fraction * own.traffic_rate for machine, own in pairs)

@@ -25,9 +25,9 @@ class LastStage:
         self.path_check = PathCheck(self.context, self.offenses)
         self.batch_ids = itertools.count()
 
-    def create_claim(self, batch_id, node_ids, forged_path=(), secret=SECRET):
+    def create_claim(self, batch_id, node_ids, forged_path=(), secret=SECRET, lease_step=0):
         """The last node of forged_path replaces the path that it received."""
-        ticket, signatures, path = SECRET.sign_ticket(Lease(batch_id, 0, 100, b"")), b"", []
+        ticket, signatures, path = SECRET.sign_ticket(Lease(batch_id, lease_step, 100, b"")), b"", []
         for node_id, successor_id in itertools.pairwise(node_ids):
             path = list(forged_path) if node_id in forged_path[-1:] else [*path, node_id]
             signer, tag_key = self.network.nodes[node_id].signer, secret.derive_tag_key(node_id)
@@ -39,6 +39,11 @@ class LastStage:
         claims = [self.create_claim(batch_id, [100, sender_id, node_id, 400, 500]) for node_id in successor_ids]
         for index, claim in enumerate(claims):
             assert self.path_check.check_claim(claim, claims[0] if index else None)
+
+    def create_fork(self, successor_ids):
+        """Return the claims of a new lease that node 200 has sent to each of successor_ids."""
+        batch_id, step = next(self.batch_ids), self.context.state.step
+        return [self.create_claim(batch_id, [100, 200, key, 400, 500], lease_step=step) for key in successor_ids]
 
     def save_step(self):
         state = self.context.state
@@ -90,6 +95,25 @@ def test_sender_of_each_microbatch_to_all_successors_loses_its_wiring(stage):
         stage.claim_batch(200, SUCCESSOR_IDS)
         stage.save_step()
     assert stage.list_offenses() == {(200, "sending")}
+
+
+def test_fork_whose_claims_span_a_save_counts_whole(stage):
+    for _ in range(4):
+        first, second, third = stage.create_fork(SUCCESSOR_IDS[:3])
+        assert stage.path_check.check_claim(first, None) and stage.path_check.check_claim(second, first)
+        stage.save_step()
+        assert stage.path_check.check_claim(third, first)
+        stage.save_step()
+    assert stage.list_offenses() == {(200, "sending")}
+
+
+def test_repeated_claims_of_one_fork_count_once(stage):
+    first, *duplicates = stage.create_fork(SUCCESSOR_IDS[:3])
+    for _ in range(stage.context.config.pipeline.max_staleness + 1):
+        assert stage.path_check.check_claim(first, None)
+        assert all(stage.path_check.check_claim(claim, first) for claim in duplicates)
+        stage.save_step()
+    assert stage.list_offenses() == set()
 
 
 def test_successors_that_refuse_and_still_forward_cost_only_themselves(stage):

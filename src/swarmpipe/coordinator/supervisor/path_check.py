@@ -34,7 +34,9 @@ class PathCheck:
         self._offenses = offenses
         self._deferred: deque[tuple[int, SignedPath]] = deque(maxlen=MAX_DEFERRED_COUNT)  # with the due step
         self._paths: set[tuple[int, tuple[int, ...]]] = set()  # the batch id and the path of this step's claims
-        self._forks: dict[tuple[int, int], set[int]] = {}  # this step's receiver ids, by batch id and sender id
+        # A path through each receiver id, by lease step, batch id and sender id. The claims of a fork may span steps.
+        self._fork_paths: dict[tuple[int, int, int], dict[int, tuple[int, ...]]] = {}
+        self._forks: dict[tuple[int, int], set[int]] = {}  # the receiver ids of those that grew in this step
 
     def check_claim(self, claim: SignedPath, earlier: SignedPath | None) -> bool:
         """Return whether the path may be granted. earlier is the first claim of the same lease."""
@@ -46,9 +48,7 @@ class PathCheck:
             return False
         self._paths.add((claim.ticket.batch_id, node_ids))
         if earlier and earlier.path != claim.path:
-            pairs = list(zip(unpack_ids(earlier.path), node_ids, strict=True))
-            index = next(index for index, (first_id, second_id) in enumerate(pairs) if first_id != second_id)
-            self._forks.setdefault((claim.ticket.batch_id, node_ids[index - 1]), set()).update(pairs[index])
+            self._add_fork(claim.ticket, unpack_ids(earlier.path), node_ids)
             self.lost_claims.append((node_ids[-1], claim.ticket.batch_id))
         return True
 
@@ -58,6 +58,19 @@ class PathCheck:
         if self._forks:
             self._record_forks()
         self._paths, self._forks = set(), {}
+        oldest_step = self._stage.state.step - self._stage.config.pipeline.max_staleness
+        self._fork_paths = {key: paths for key, paths in self._fork_paths.items() if key[0] >= oldest_step}
+
+    def _add_fork(self, ticket: Ticket, first_path: tuple[int, ...], path: tuple[int, ...]) -> None:
+        """Only a new receiver counts. A third one fails all edges of the fork, including those of earlier steps."""
+        index = next(index for index, node_id in enumerate(path) if node_id != first_path[index])
+        key = ticket.batch_id, path[index - 1]
+        paths = self._fork_paths.setdefault((ticket.lease_step, *key), {first_path[index]: first_path})
+        if path[index] not in paths:
+            paths[path[index]] = path
+            self._forks[key] = set(paths)
+            if len(paths) > 2:
+                self._paths.update((ticket.batch_id, item) for item in paths.values())
 
     def _record_forks(self) -> None:
         """A successor that refuses microbatches and still forwards them causes forks too.

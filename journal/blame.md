@@ -72,7 +72,7 @@ Suspensions double, so the rows with them improve in a longer run. Those without
   Permits from the supervisor would also bound a coalition, at the price of a new message in every check and download.
 - **The window.** A reported capacity above the median counts only as far as saved hops confirm it. With `hoard_window` in `scenarios/strategies.toml`, goodput varied more with the moves of
   replicas than with this rule (4,085 and 4,767 at two commits, against 4,270 in 0.3.0), so the rule is a bound and no measured gain.
-- **Forks** still come from the last stage's claims, since their aborts are reported on the wrong edge. One duplicate of a sender in a step is an ordinary retry.
+- **Forks** still come from the last stage's claims, since their aborts are reported on the wrong edge. One duplicate of a sender in a step is an ordinary retry. A fork's claims [may span steps](bugs/0.6-suite-1-fork-spans-a-save.md).
 - **Absent signers.** An offline key could sign any activation for a colluder, since a permit outlasts its session: 41 of 68 such hops were paid. A path now gets no grant if one of its nodes has been
   absent or unwired for more than K steps, and none of 67 did. A key that shows itself as working gets those K steps again, until its restarts suspend it.
 

@@ -80,7 +80,7 @@ def repeat_round(case, released_ids):
 
 
 @pytest.mark.parametrize("crash_entry", [None, "RoundsRepeated", "NodesFlagged"])
-def test_further_verdicts_precede_the_repeated_step(tmp_path, released_ids, crash_entry):
+def test_further_verdicts_precede_the_repeated_step(tmp_path, released_ids, monkeypatch, crash_entry):
     case, saved_records = create_case(tmp_path), []
     with case.enter_environment():
         case.start_swarm()
@@ -97,6 +97,8 @@ def test_further_verdicts_precede_the_repeated_step(tmp_path, released_ids, cras
         case.wait_for_steps(3)
         history.append_history(tmp_path, "stopped", seconds=case.world.scheduler.now)
         findings = examine_run(tmp_path)
+        monkeypatch.setattr("swarmpipe.checker.lab_failures.VERDICT_DELAY_S", 0.0)
+        all_violations = examine_run(tmp_path).list_violations()
     dependency_ids = {key for item in saved_records if item.step >= step for key in unpack_ids(item.dependencies)}
     assert dependency_ids and dependency_ids.isdisjoint(cheater_ids)
     assert {case.state.ledger.get_balance(node_id).flag_step for node_id in cheater_ids} == {step - 1}
@@ -104,6 +106,7 @@ def test_further_verdicts_precede_the_repeated_step(tmp_path, released_ids, cras
     round_ids = [event["round_id"] for event in case.list_events("round_started")]
     assert len(set(round_ids)) == len(round_ids)
     # The fixture has concealed each verdict from step - 1. The checker permits that only within VERDICT_DELAY_S.
+    assert len(all_violations) == CHEATER_COUNT and all("between the stored verdict" in text for text in all_violations)
     proposal_time = max(event["time"] for event in case.list_events("step_proposed") if event["step"] == step - 1)
     verdicts = [event for event in case.list_events("convicted") if event["time"] + VERDICT_DELAY_S < proposal_time]
     expected_ids, violations = {event["flagged_id"] for event in verdicts}, findings.list_violations()

@@ -28,4 +28,4 @@ The last three columns cover 30 steps. With 10% of duplicated retries, the last 
 **Test.** `test_fork_whose_claims_span_a_save_counts_whole` and `test_repeated_claims_of_one_fork_count_once` in `tests/coordinator/test_path_check.py`.
 
 **What remains.** With three successors, the sender is found within 10 steps in only 161 of the 200 runs, since copies that meet at a later node leave no claim. Receivers that refuse a microbatch and still forward it
-can get its sender suspended, as before. Claims cannot tell these cases apart; that needs signed refusals.
+can get its sender suspended, as before. Claims cannot tell these cases apart; that needs signed refusals. `tests/known_bugs/test_fork_attribution.py` shows it.

@@ -66,6 +66,14 @@ def test_recomputation_changes_the_loss_only_if_weights_change_during_a_pass(dat
     assert (default_loss == recomputed_loss) == (round_trip_steps == 0)
 
 
+@requires_emulator
+def test_input_weights_restore_the_loss_of_output_weights(data_directory):
+    changes = {"corpus": "stdlib", "stage_count": 2, "total_steps": 10, "step_tokens": 1024, "replica_count": 2}
+    trained_loss = measure_loss("fast.runner", data_directory, json.dumps(changes | {"output_weights": "trained"}))
+    changes |= {"input_weights": "trained", "learning_rate": 0, "local_learning_rate": 0}
+    assert measure_loss("fast.runner", data_directory, json.dumps(changes)) == trained_loss
+
+
 def test_run_that_would_repeat_tokens_is_refused(data_directory):
     with pytest.raises(ValueError, match="would repeat"):
         runner.run_experiment({"corpus": "stdlib", "total_steps": 100_000}, data_directory)

@@ -1,5 +1,7 @@
 // Small float32 matrices, and the distortion of the production codecs without their bytes.
 #pragma once
+#include <bit>
+
 #include "products.h"
 
 constexpr float EXACT_BITS = 32;
@@ -131,7 +133,31 @@ inline Matrix find_principal_axes(const Matrix &values) {
     return axes;
 }
 
-// As native/component_codec.h, at the step that it estimates for Gaussian rows.
+// Returns the bits that the entropy coder of native/component_codec.h takes for a row with this variance and step.
+inline float measure_code_length(const float *values, int count, float variance, float step) {
+    constexpr int MODEL_COUNT = 36, CODE_COUNT = 128;
+    static const Floats lengths = [] {
+        Floats masses(MODEL_COUNT * CODE_COUNT);
+        FOR(model, MODEL_COUNT) {
+            float *row = &masses[model * CODE_COUNT], total = 0, model_variance = exp2f(model / 2 - 6) * (model % 2 ? 1.75f : 1.25f);
+            FOR(sample, 8 * CODE_COUNT - 4) {
+                const float mass = powf(1 + powf((sample + 0.5f) / 8, 2) / (5 * model_variance), -4);
+                row[(sample + 4) / 8] += sample < 4 ? 2 * mass : mass, total += 2 * mass;
+            }
+            FOR(code, CODE_COUNT) row[code] = std::min(13.0f, -log2f(row[code] / total));
+        }
+        return masses;
+    }();
+    const int model = std::clamp((std::bit_cast<int>(variance / step / step) >> 22) - (127 - 6) * 2, 0, MODEL_COUNT - 1);
+    __m512 sum = _mm512_setzero_ps();
+    for (int i = 0; i < count; i += 16) {
+        const __m512 codes = _mm512_min_ps(_mm512_abs_ps(_mm512_load_ps(values + i) * (1 / step)), _mm512_set1_ps(CODE_COUNT - 1));
+        sum += _mm512_i32gather_ps(_mm512_cvtps_epi32(codes), &lengths[model * CODE_COUNT], 4);
+    }
+    return _mm512_reduce_add_ps(sum);
+}
+
+// As native/component_codec.h, at a step whose codes take `bits` a value, within 0.015.
 inline Matrix quantize_components(const Matrix &values, float bits) {
     Matrix axes = find_principal_axes(values), rows = axes * values;
     const int count = rows.row_count;
@@ -143,6 +169,12 @@ inline Matrix quantize_components(const Matrix &values, float bits) {
         float sum = 0;
         FOR(row, count) sum += log2f(std::max(1.0f, 17.08f * variances[row] / step / step + 0.6f));
         step *= exp2f(sum / 2 / count - bits);
+    }
+    FOR(iteration, 4) {
+        float excess_bits = -bits;
+        FOR(row, count) excess_bits += measure_code_length(rows[row], rows.stride, variances[row] * roots[row] * roots[row], step * roots[row]) / rows.values.size();
+        if (fabsf(excess_bits) < 0.015f) break;
+        step *= exp2f(excess_bits);
     }
     FOR(row, count) {
         __m512 products = _mm512_setzero_ps(), squares = products;

@@ -60,6 +60,8 @@ struct Tile {
     Preconditioner inputs, outputs;
     Floats mean_squares;
 
+    bool has_replica_momentum(const Settings &s) const { return s.replica_momentum_kinds >> kind & 1; }
+
     void discard_state(const Settings &s, int cohort) {
         if (momenta.empty()) return;
         if (!(s.kept_state & KEEPS_MOMENTUM)) momenta[cohort].scale(0), slow_momenta[cohort].scale(0);
@@ -84,6 +86,10 @@ struct Tile {
             FOR(i, s.momentum_root_count) direction = inputs.apply_inverse_fourth_root(direction);
         }
         direction.add(gradient, weight);
+        if (has_replica_momentum(s)) {  // The contributions sum to the direction. The scale restores the RMS of an uncorrelated gradient.
+            const float tail = (1 - weight) * (1 - momentum);
+            direction = gradient, gradient.scale(1 / hypotf(weight + tail, tail * momentum / sqrtf(1 - momentum * momentum)));
+        }
         if (kind != BLOCK) {
             if (kind == HEAD && s.preconditions_head) direction = inputs.apply_inverse_fourth_root(direction), gradient = inputs.apply_inverse_fourth_root(gradient);
             const int size = row_count * column_count / mean_squares.size();

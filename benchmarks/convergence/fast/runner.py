@@ -43,6 +43,10 @@ STUDY_DEFAULTS: dict[str, Any] = {
     "flag_rate": multiplier.STAGE_FLAGS_PER_STEP,  # of one stage in one step
     "crash_rate": multiplier.REPLICA_CRASHES_PER_STEP,
     "recomputing_replica_count": 0,  # of each stage; these replicas keep no traces
+    # Names of files in the data directory. Runs from the same trained weights differ by about 0.002 nats instead of
+    # 0.015. A run with output_weights reads its seed's sequences in reverse, so that its continuations get other ones.
+    "input_weights": "",
+    "output_weights": "",
     # These are constants of swarmpipe.optimization.
     "normalizes_hops": True,
     "preconditions_all_outputs": False,
@@ -57,6 +61,12 @@ STUDY_DEFAULTS: dict[str, Any] = {
     "head_decay_ratio": 1,
     "gain_decay_ratio": 1,
     # Alternatives.
+    # A replica adds a contribution's quantization error to its next one, except once in this many steps. 0 is off, as
+    # in production. journal/contribution-feedback.md has the gain, and the changes that the product would need.
+    "feedback_steps": 0,
+    "feedback_bits": 4,  # of that stored error
+    "update_feedback": False,  # The accumulator starts with the quantization error of the last local update.
+    "replica_momentum_kinds": 0,  # a bit mask of Kind in optimizer.h; each replica keeps its own momentum of these tiles
     "cohort_count": 1,  # A flag discards the momentum of one cohort of replicas.
     "kept_state": 0,  # KeptState in optimizer.h
     "head_floor": 0,  # This share of a tile's mean square is added to that of each token.
@@ -162,6 +172,11 @@ def run_experiment(changes: dict[str, Any], data_directory: Path) -> dict[str, A
         raise ValueError(f"token_count={token_count} would repeat some of the corpus's {len(corpus)} tokens")
     sequence_count = (len(corpus) - settings["patch_size"]) // span
     indices = np.random.default_rng(settings["seed"]).permutation(sequence_count).astype(np.int32)
+    if settings["output_weights"]:
+        indices = indices[::-1].copy()
+    weight_paths = [
+        bytes(data_directory / settings[key]) if settings[key] else None for key in ("input_weights", "output_weights")
+    ]
     heldout_config = create_config({"model": "tiny", "stage_count": 2})
     heldout = dataset.read_heldout(heldout_config, "report", HELDOUT_SEQUENCE_COUNT).astype(np.uint16)
     header = (Path(__file__).parent / "settings.h").read_text()
@@ -172,7 +187,7 @@ def run_experiment(changes: dict[str, Any], data_directory: Path) -> dict[str, A
         len(numbers),
         (ctypes.c_char_p * len(numbers))(*map(str.encode, numbers)),
         (ctypes.c_double * len(numbers))(*numbers.values()),
-        *(corpus.ctypes, indices.ctypes, len(heldout), heldout.ctypes, results.ctypes),
+        *(corpus.ctypes, indices.ctypes, len(heldout), heldout.ctypes, *weight_paths, results.ctypes),
     )
     result = {
         "changes": changes,

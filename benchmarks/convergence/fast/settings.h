@@ -30,6 +30,7 @@ struct Settings {
     SETTING(float, final_weight_ratio); SETTING(float, vocabulary_momentum); SETTING(float, vocabulary_gradient_weight); SETTING(bool, preconditions_head);
     SETTING(float, expert_contribution_bits); SETTING(int, patch_size); SETTING(float, patch_fraction);
     SETTING(int, recomputing_replica_count); SETTING(bool, query_key_norm); SETTING(bool, norm_gains);
+    SETTING(int, feedback_steps); SETTING(float, feedback_bits); SETTING(bool, update_feedback); SETTING(int, replica_momentum_kinds);
 
     int get_router_rows() const { return (expert_count + 31) / 32 * 32; }
     int get_expert_width() const { return feed_forward_width / expert_count; }

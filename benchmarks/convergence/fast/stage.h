@@ -58,6 +58,13 @@ struct Replica {
     std::deque<Update> updates;
     int hop_count = 0;
     bool is_loaded = false;
+    Floats residual = Floats(accumulator.size());  // the quantization error of the last contribution
+    Floats momentum = residual;
+
+    void discard_state(int last_step) {
+        drop_updates(last_step), std::ranges::fill(residual, 0), std::ranges::fill(momentum, 0);
+        if (executor.s.update_feedback) std::ranges::fill(accumulator, 0);
+    }
 
     void drop_updates(int last_step) {
         while (!updates.empty() && updates[0].step <= last_step) updates.pop_front();
@@ -130,24 +137,27 @@ struct Stage {
     void submit_updates(int next_step) {
         for (Replica &replica : replicas) {
             if (!replica.hop_count) continue;
+            Floats errors(saved.size());
             for (const Tile &matrix : matrices) {
                 float *values = &replica.accumulator[matrix.start];
                 const int count = matrix.row_count * matrix.column_count;
-                if (s.normalizes_hops) scale_values(values, 1 / std::max(measure_rms(values, count), 1e-20f), count);
-                quantize_rows(values, matrix.row_count, matrix.column_count, s.update_bits);
+                const float rms = s.normalizes_hops ? std::max(measure_rms(values, count), 1e-20f) : 1;
+                if (s.update_feedback) std::copy_n(values, count, &errors[matrix.start]);
+                scale_values(values, 1 / rms, count), quantize_rows(values, matrix.row_count, matrix.column_count, s.update_bits);
+                if (s.update_feedback) add_scaled(&errors[matrix.start], values, -rms, count);
             }
             Floats offset = replica.accumulator;
             for (const Tile &matrix : matrices) quantize_rows(&offset[matrix.start], matrix.row_count, matrix.column_count, s.offset_bits);
             replica.updates.push_back({next_step, replica.hop_count, std::move(replica.accumulator), std::move(offset)});
-            replica.accumulator = Floats(saved.size()), replica.hop_count = 0, replica.is_loaded = false;
+            replica.accumulator = std::move(errors), replica.hop_count = 0, replica.is_loaded = false;
         }
     }
 
     void publish_tiles(int next_step) {
         std::uniform_real_distribution<float> distribution;
-        for (Replica &replica : replicas) if (distribution(generator) < s.crash_rate) replica.drop_updates(next_step);
+        for (Replica &replica : replicas) if (distribution(generator) < s.crash_rate) replica.discard_state(next_step);
         if (int flagged = generator() % s.replica_count; distribution(generator) < s.flag_rate) {
-            replicas[flagged].drop_updates(next_step);
+            replicas[flagged].discard_state(next_step);
             for (Tile &tile : tiles) tile.discard_state(s, flagged % s.cohort_count);
         }
         for (Tile &tile : tiles) {
@@ -158,9 +168,17 @@ struct Stage {
                 for (Update &update : replicas[i].updates)
                     if (update.step == next_step) add_scaled(total[0], &update.values[tile.start], weight = sqrtf(update.hop_count), total.values.size());
                 if (!weight) continue;
+                float *residual = &replicas[i].residual[tile.start], *momentum = &replicas[i].momentum[tile.start];
+                if (tile.has_replica_momentum(s)) {
+                    scale_values(momentum, s.momentum, total.values.size()), add_scaled(momentum, total[0], 1 - s.momentum, total.values.size());
+                    add_scaled(total.scale(s.gradient_weight)[0], momentum, 1 - s.gradient_weight, total.values.size());
+                }
+                if (s.feedback_steps && (next_step + i) % s.feedback_steps) add_scaled(total[0], residual, 1, total.values.size());
+                if (s.feedback_steps) std::ranges::copy(total.values, residual);
                 if (!s.whiten_contributions) quantize_rows(total[0], tile.row_count, tile.column_count, s.contribution_bits);
                 else if (tile.kind == BLOCK && tile.row_count <= tile.column_count) total = quantize_components(total, tile.is_expert && s.expert_contribution_bits ? s.expert_contribution_bits : s.contribution_bits);
                 else quantize_rows(total[0], tile.row_count, tile.column_count, std::max(4.0f, s.contribution_bits));
+                if (s.feedback_steps) add_scaled(residual, total[0], -1, total.values.size()), quantize_rows(residual, tile.row_count, tile.column_count, s.feedback_bits);
                 gradients[i % s.cohort_count].add(total, 1);
             }
             published[next_step].push_back(tile.publish_update(s, gradients, s.get_rate_factor(next_step)));

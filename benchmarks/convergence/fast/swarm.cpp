@@ -1,5 +1,6 @@
 // The timeline of ../timeline.py. Every thread follows it, and executes the events of its own stages.
 #include <condition_variable>
+#include <fstream>
 #include <mutex>
 #include <queue>
 #include <thread>
@@ -130,17 +131,26 @@ struct Swarm {
     }
 };
 
-// `results` is zero. It receives the held-out loss, the training curve and the experts' loads.
+// `results` is zero. It receives the held-out loss, the training curve and the experts' loads. A path may be null.
 extern "C" void run_swarm(int setting_count, const char **names, const double *numbers, const uint16_t *corpus, const int32_t *sequence_indices,
-                          int heldout_count, const uint16_t *heldout, double *results) {
+                          int heldout_count, const uint16_t *heldout, const char *input_path, const char *output_path, double *results) {
     std::map<std::string, double> values;
     FOR(i, setting_count) values[names[i]] = numbers[i];
     const Settings settings{values};
     Swarm swarm{settings, corpus, sequence_indices};
     FOR(index, settings.stage_count) swarm.stages.emplace_back(settings, index);
+    if (input_path) {
+        std::ifstream file(input_path, std::ios::binary);
+        for (Stage &stage : swarm.stages) file.read((char *)&stage.saved[0], 4 * stage.saved.size());
+        if (!file || file.peek() != EOF) throw std::runtime_error(std::string("input_path=") + input_path + " is missing, or has the size of another model");
+    }
     std::vector<std::jthread> threads;
     FOR(rank, settings.thread_count) threads.emplace_back([&, rank] { swarm.run_thread(rank); });
     threads.clear();
+    if (output_path) {
+        std::ofstream file(output_path, std::ios::binary);
+        for (Stage &stage : swarm.stages) file.write((char *)&stage.saved[0], 4 * stage.saved.size());
+    }
     std::jthread([&] { swarm.evaluate_model(heldout, heldout_count, results, results + 1 + CURVE_POINT_COUNT); }).join();
     const size_t part_size = swarm.losses.size() / CURVE_POINT_COUNT;
     FOR(part, CURVE_POINT_COUNT) FOR(i, part_size) results[1 + part] += swarm.losses[part * part_size + i] / part_size;

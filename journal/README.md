@@ -42,6 +42,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [token-ladder](token-ladder.md): what each part of the swarm costs against synchronous Muon, and the output preconditioner
 - [half-the-time](half-the-time.md): the days for tokens and for steps, the window, what a discard costs, and why small swarms lose with experts
 - [run-length-multiplier](run-length-multiplier.md): why the multiplier rises up to 16,000 steps, what a flag costs, and the critical batch
+- [contribution-feedback](contribution-feedback.md): the multiplier's causes at 4,000 steps, and 1-bit contributions with error feedback, which the product lacks
 - [learning-rates](learning-rates.md): one rule for the rates, from width, tiles and run length
 - [stable-rates](stable-rates.md): rates that follow the delay and the vocabulary, and the cost of recomputed passes
 - [short-step-tuning](short-step-tuning.md): retuning for short steps and discarded state

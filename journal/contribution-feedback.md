@@ -7,7 +7,7 @@
 Links have 4 + 3 bits, which gives 3 boundaries the total noise of `20b`'s 23. Cells are held-out nats of one run each.
 
 Runs from random weights differ by 0.015, according to when they learn to copy from the context, and that hid most earlier effects. Here every run starts from weights that synchronous Muon trained on 4.6M other tokens (`input_weights`).
-Two seeds from the same weights then differed by 0.001, and I treat differences up to 0.003 as noise. The multiplier counts only the tokens after that start.
+One pair of seeds from the same weights then differed by 0.001, and I treat differences up to 0.003 as noise. The multiplier counts only the tokens after that start.
 
 ## The causes
 
@@ -28,14 +28,14 @@ The long runs have 4,000 steps of 5,120 tokens of C source, and 4 replicas. The 
 
 The reference is the best of three rates in the screen, and of two, which differed by 0.001, at 2,000 steps. Its other lengths have the lower of those two. A smaller step would favour it further.
 
-**No cause dominates.** The four long ablations sum to 0.028 nats, of a gap of about 0.05. I did not split the rest; in the screen, 0.012 remained between the swarm's settings without any cause and the reference's own.
+**No cause dominates.** The four long ablations sum to 0.028 nats, of a gap of about 0.05 to the extrapolated reference. I did not split the rest; in the screen, 0.012 remained between the swarm's settings without any cause and the reference's own.
 I expected the delay to be the largest part. It matters in the screen, but not at 4,000 of these steps, which are far below the critical batch. `20b` is near that batch, so its delay probably costs more.
 
 ## The attempt
 
 Quantization as a whole is the largest part in the screen, and equals the flags at 4,000 steps. The weights sum all steps, so the noise of each contribution stays in them.
 With **error feedback**, a replica adds what its codec lost to its next contribution, and the noise of the sum stops growing. [An earlier trial](delay-and-compression.md) fed back half of the error at 2 bits, and saw only noise.
-The gain is not at 2 bits: feedback makes the second bit unnecessary, and its bytes can go elsewhere.
+There is little to gain at 2 bits, but feedback makes the second bit unnecessary, and its bytes can go elsewhere.
 
 `python -m benchmarks.convergence.contribution_feedback` measures the production codec on synthetic gradients of a `20b` tile, with the error stored in 4 bits:
 

@@ -66,7 +66,7 @@ STUDY_DEFAULTS: dict[str, Any] = {
     "feedback_steps": 0,
     "feedback_bits": 4,  # of that stored error
     "update_feedback": False,  # The accumulator starts with the quantization error of the last local update.
-    "replica_momentum_kinds": 0,  # a bit mask of Kind in optimizer.h; each replica keeps its own momentum of these tiles
+    "replica_momentum_kinds": 0,  # a bit mask of Kind in optimizer.h; each replica keeps its own momentum of these
     "cohort_count": 1,  # A flag discards the momentum of one cohort of replicas.
     "kept_state": 0,  # KeptState in optimizer.h
     "head_floor": 0,  # This share of a tile's mean square is added to that of each token.

@@ -78,6 +78,7 @@ Simulated: the scenario with 10 replicas a stage and no faults, from 300 s on, i
 
 Half gains 29 to 35% alone. It keeps some of the protection of busy replicas: in the queueing model, 1.5 to 2.8% of the contributions' bytes missed their deadline with it, and 2.4 to 5.0% without any priority.
 The reported wait and the timeouts count the halved rate. **It costs** these narrow stages saves of 120 to 130 s instead of about 100, which still fit their step.
+A review found a second cost: uplinks of 10 and 20 Mbps now miss some tiles, and lose up to 0.8% of their pay, or 17% in their worst step (simulated; open).
 `test_averaging_that_is_first_takes_half_of_the_uplink_from_queued_tensors` replaces the test of the old priority.
 
 The slower audits gained 1 to 2%, which is noise, although the queueing model had 4.5% in wide stages. They delay verdicts by a quarter, so they were not kept.
@@ -97,6 +98,95 @@ The time to a loss is proportional to `1 / goodput + step / critical batch`. The
 **My first rule was wrong.** I halved the exemption for all, having tried only the second row, and both later runs below have that rule. `plan` then showed 10% less goodput for slow desktops, and the last row confirmed it.
 Now queues may take a quarter of a step, within the old bound. That is the same window for the second row, within 7%, and the old one for the last row.
 In the calm simulations above, the smaller window lost 2 to 6% of the goodput, and **no shorter step was shown** in five steps. Its measured gain is the round trip, and with it the hops that a flag or a crash can reach.
+
+## The second and third tables: af30153a and e003d376
+
+68 virtual machines with 532 cores; measured, once each, with the same seed. Both runs have the two changes above. The third adds [tiles on spare uplinks](spare-uplinks.md), the scaled window of an emulation, and the next section's rule.
+**`check` and the independent checker found no violation in either, and no honest node was flagged.** Six of seven cheaters were flagged, within 291 and 421 s.
+The median run-queue wait of the calm phase was 0.03 in the second run, but 0.12 in the third, which exceeds the limit of 0.1. So small differences between them mean nothing.
+
+| Calm, until 480 s | First | Second | Third | Limit |
+|---|---|---|---|---|
+| A step | 107 s | 107 s | 109 s | 107 s |
+| A save | 78 s | 77 s | 80 s | 36 s; 47 s for the 352 MB of an end stage |
+| Microbatches that return, a second | 17 | **35** | **35** | 45 to 49 |
+| A round trip: median; 99% | 152; 229 s | 72; 127 s | 72; 122 s | 33 s |
+| Hops that ended and were dropped | 18% | 0.3% | not counted | 0 |
+
+| Seconds after the cutoff: 50%; 90%; last | Second, calm | Second, with faults | Third, calm | Third, with faults | Why the last were last |
+|---|---|---|---|---|---|
+| The plan arrives | 0.7; 1.3; 3.1 | 1.1; 2.6; 8.4 | 0.4; 0.7; 1.6 | 11; 12; 13 | With faults, the plan of a repeated round |
+| Contribution | 45; 55; 70 | 44; 55; 122 | 48; 61; 80 | 47; 71; 122 | Not the slow processors: the others upload more hops |
+| Aggregation | 54; 59; 67 | 55; 62; 80 | 40; 63; 70 | 47; 68; 75 | The busiest tenth of the machines, twice as often as others |
+| The result is announced | 63; 65; 67 | 65; 71; 79 | 67; 69; 70 | 71; 73; 74 | Waiting for the stage's slowest aggregator |
+| Storage proof | 68; 72; 74 | 70; 87; 108 | 69; 72; 72 | 78; 84; 86 | Waiting for the publications, which slow processors end last |
+| Replays, and the lab's copy | 72; 75; 76 | 75; 89; 119 | 74; 77; 79 | 85; 89; 131 | With faults, one stage that repeats or revises its round |
+| Commit | 77 | 121 | 80 | 132 | Waiting for the last stage |
+
+| Workers' time, % | Second, calm | Second, with faults | Third, calm | Third, with faults |
+|---|---|---|---|---|
+| Computing: passes; updates; audits; repeated passes | 63; 6; 3; 0 | 51; 5; 7; 3 | 62; 7; 4; 0 | 51; 5; 7; 2 |
+| Waiting: for a microbatch; for the next chunk of one; for the event loop | 15; 9; 2 | 19; 13; 2 | 15; 9; 1 | 19; 11; 1 |
+| Sending, concurrently: hops; rounds; evidence and other replies | 28; 26; 11 | 22; 22; 16 | 28; 27; 12 | 22; 25; 16 |
+| Disk, concurrently | 0.5 | 0.4 | 0.6 | 0.5 |
+
+The calm goodput is within 1.4 times its limit. The machines that are 2.5 times slower wait for a microbatch 21 to 33% of their time, and the fastest 7%.
+With the spare uplinks, the median aggregator ended 14 s earlier, but the last one did not, and **the simulated gain of 6 to 11% was not seen.**
+
+## Waits for repeated passes
+
+After a flag, a stage waited until its replicas had repeated the valid hops of the dropped updates, if those would otherwise expire. All 24 stages share that wait.
+In the second run it took 35, 59, 127 and 23 s for four flags, each time because of the first stage.
+
+| Option | Result |
+|---|---|
+| A threshold of 40% of the expiring hops instead of 10% | A second constant for the same decision. Replaced by the next row |
+| **A stage that keeps most of its hops does not wait** | Below. A narrow stage, in which a flag drops most hops, waits as before |
+| `max_staleness = 3`, under which few hops would expire | It changes the default that promise S1 names. Not built |
+
+| With faults | Second run | Third run |
+|---|---|---|
+| Steps, s | 110, 103, 190 (two flags, the failover), **307** (two flags, the partition), 134 | 110, 124 (a flag), 103 (the failover), 186 (three flags), 188 (the partition), 186 (a flag just before the commit) |
+| Mean step; rate of steps, of the calm one | 169 s; 63% | 150 s; 71% |
+| Saved microbatches a second; of the calm 35 | 26.3; 75% | 24.4; 70% |
+| A round trip: median; 99% | 77; 224 s | 79; 189 s |
+| Honest hops unpaid, in the whole run | 3.7% | **2.7%** |
+| Rollbacks of a tile's optimizer state | 874 | 0 |
+
+The flags fell at other points of their steps, so this is one pair of unequal runs. It shows shorter steps, and no cost in pay. **It shows no gain in goodput:** the whole runs saved 2,876 and 2,873 tokens a second.
+A repetition now starts within a second of its flag. It takes about 26 s in a middle stage, and up to 70 s in the first.
+**The cost:** a flag also leaves unpaid the expiring hops that only shared an update with an invalid one, which can be up to half of a stage's unsaved hops instead of a tenth. The runs dropped 18,620 and 19,410 hops as stale, which are most of the unpaid ones.
+
+## Goals
+
+| Goal | Result | What stands in the way |
+|---|---|---|
+| 90% of the calm steps and goodput with faults | **Missed:** 71% and 70%, with a partition of a quarter of the workers in one of six steps | A flag that comes late in a save repeats the rounds, because no step is saved with a convicted node's work. During a long step the passes fall from 62% to about 40% of the time |
+| Under 3% of the honest hops unpaid | Met once, at 2.7% | |
+| A save in 1.25 times its bytes | **Missed:** 1.6 to 1.7 times an end stage's | Hops take 28% of the mean uplink and replies 12%, so the round has three fifths of it. [The busy uplinks never idle](spare-uplinks.md#where-the-time-goes) |
+| A lower cost for each tile | [A tenth less CPU time](tile-costs.md) in an emulation | |
+| 85% of a mixed fleet's limits | **Missed:** 79 to 80%, simulated | [The router avoids slow machines, and stages are unequal](mixed-fleets.md#why-each-class-waits) |
+| Stable default rates | [A rule for the delay; the vocabulary's exponent is a fit](stable-rates.md) | No real long run with a large `max_staleness` has confirmed it |
+| A lower token multiplier | [1.47 to 1.58 instead of 1.66 to 1.72](contribution-feedback.md), emulated and **not built** | Error feedback sends parts of old gradients, which promise 2 forbids |
+| A saved step within 15 minutes of a restore | A projected 12 to 16 minutes within a bucket. **Missed** for a new store | [A restore copies the store before it creates the lab](stored-state.md#what-stands-in-the-way) |
+| 0.6.0's loss of the long run in 85% of its time | **Missed:** one of three runs | Below |
+
+`plan` projects 53,800 tokens a second for this scenario in emulated time. The runs saved about 48,000 while calm and 33,000 with faults, because `plan` does not model a step that a flag lengthens.
+
+## Against 0.6.0
+
+The text is Boost's C++ headers, on which nothing was tuned, and the seeds are 101 to 103. No run had a violation or an honest flag.
+
+`release_long.toml` with faults, on a RAM disk. The four swarms of a seed ran **side by side on 8 cores each, and not alternately,** because six turns of 750 s exceed one timed job. The cores waited for their host 3% of the time with seed 101, and under 0.3% with the others.
+
+| | f6c970e5, 750 s | ca4064f8, 750 s | f6c970e5, 637 s | ca4064f8, 637 s |
+|---|---|---|---|---|
+| Final loss | 1.225, 1.238, 1.235 | 1.215, 1.184, 1.267 | 1.253, 1.267, 1.224 | 1.219, 1.319, 1.286 |
+| Saved steps | 1,466; 1,523; 1,581 | 1,313; 1,425; 1,462 | 1,170; 1,231; 1,289 | 1,099; 1,151; 1,228 |
+| Thousand tokens/s | 39.1, 46.0, 44.6 | 40.7, 44.0, 44.0 | 36.9, 42.3, 43.7 | 39.0, 43.3, 42.3 |
+
+**No gain is shown.** The seeds differ by more than the versions, and 0.6.0 itself reached its target in 637 s once. This scenario has three stages, short round trips and busy cores, and the pipeline's changes are for deep swarms on busy uplinks.
+The lower rates [gained 0.01 to 0.03 nats in emulations](stable-rates.md#the-vocabulary), which three runs cannot resolve. The new version also saves 5 to 10% fewer steps of half a second, [a cost of the bug fixes](cost-of-the-fixes.md).
 
 ## Two faults of the tools
 

@@ -29,7 +29,32 @@ No difference exceeds the spread of the runs. The demo has one flag, one coordin
 | Opening a store directory | 1.3 s for 100,000 files instead of 1 ms (measured) | leads-2 |
 | The memory and disk that a `20b` worker must have | 8.7 and 40 GB instead of 6.9 and 28 (estimates) | limits-9 |
 
-The listings of the store before each step and each entry have not been timed.
+## Short steps
+
+`scenarios/release_long.toml` saves 4 to 10% fewer steps than with 0.6.0. **The checks of the store cause about 1%, and the rest has no known cause.**
+Each pair below ran side by side on 8 cores each, with the default dataset and a RAM disk, while other jobs loaded the machine. The cores alternated. Times are measured means in milliseconds, from step 15 on.
+
+| | 0.6.0, 330 s with faults | fa194b15, beside it | Without the checks, 70 s calm | With them, beside it |
+|---|---|---|---|---|
+| Saved steps | 777, 783 | 745, 745 | 162, 166, 162, 157 | 160, 160, 159, 160 |
+| Goodput, thousand tokens/s | 54.3, 58.2 | 52.7, 58.1 | 61.6 | 61.8 |
+| First cutoff to the last prepared stage | 220, 223 | 231, 228 | 226 | 228 |
+| From there to the proposal | 1.9, 1.4 | 4.5, 4.6 | 1.5 | 4.4 |
+| From there to the commit | 19.5, 19.1 | 23.2, 24.0 | 21.8 | 22.5 |
+| From there to the next cutoff | 175, 179 | 177, 186 | 180 | 179 |
+| **A step** | 416, 422 | 436, 443 | 429 | 434 |
+| Cores that the three coordinators use | 0.80, 0.81 | 0.91, 0.93 | 0.88 | 0.92 |
+
+The third column is a patched build without three checks. A single figure is the mean of four runs.
+
+- **The listing of verdicts** before each step costs 3 ms, in every pair. It must follow the last prepared stage, so it cannot overlap the round.
+- **The listing before each entry** costs about 1 ms. I first blamed it for all 4 ms that the commit has gained. Overlapping it with the put of the records would gain less than the noise, so the code is unchanged.
+- **The referee's check that the store rebuilds the previous step** runs beside the replays. A round waits for the referee under 0.5 ms longer than for those, on average.
+
+Together they cost 5 ms of the 20, and one of the four pairs was faster with them. The other 15 ms are spread over the round, the commit and the delay to the cutoff.
+All processes share the 8 cores, so the coordinators' higher CPU use may explain some; they were not profiled. The gap did not grow between the second and the fifth minute of the first pair.
+In calm runs of 60 s under heavier load, c72b20d6 saved 114 steps beside 119 of 0.6.0, and 113 beside 104 of fa194b15, which saved 98 beside 94 of 0.6.0. Those contradict each other, so they do not date the loss.
+A bucket's listings, which take a round trip to its service, have not been timed.
 
 ## Formats
 

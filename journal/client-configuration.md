@@ -175,7 +175,7 @@ A repetition now starts within a second of its flag. It takes about 26 s in a mi
 
 ## Against 0.6.0
 
-The text is Boost's C++ headers, on which nothing was tuned, and the seeds are 101 to 103. No run had a violation or an honest flag.
+The text is Boost's C++ headers, on which nothing was tuned, and the seeds are 101 to 103. No run reported a violation.
 
 `release_long.toml` with faults, on a RAM disk. The four swarms of a seed ran **side by side on 8 cores each, and not alternately,** because six turns of 750 s exceed one timed job. The cores waited for their host 3% of the time with seed 101, and under 0.3% with the others.
 
@@ -187,6 +187,24 @@ The text is Boost's C++ headers, on which nothing was tuned, and the seeds are 1
 
 **No gain is shown.** The seeds differ by more than the versions, and 0.6.0 itself reached its target in 637 s once. This scenario has three stages, short round trips and busy cores, and the pipeline's changes are for deep swarms on busy uplinks.
 The lower rates [gained 0.01 to 0.03 nats in emulations](stable-rates.md#the-vocabulary), which three runs cannot resolve. The new version also saves 5 to 10% fewer steps of half a second, [a cost of the bug fixes](cost-of-the-fixes.md).
+
+`release.toml` for 120 s and the pilot for 110 s ran alternately on 32 idle cores. The run of 0.6.0 with seed 101 waited 150 core-seconds for its host, and the others at most 10. One new run of 102 s ended with two of three cheaters flagged.
+
+| | With faults: 0.6.0 | fa194b15 | Calm: 0.6.0 | fa194b15 |
+|---|---|---|---|---|
+| Final loss | 1.819, 1.890, 1.806 | 1.783, 1.822, 1.832 | 1.777, 1.829, 1.764 | 1.768, 1.735, 1.752 |
+| Final loss of a run of 102 s | 1.894, 1.925, 1.932 | 1.832, 1.873, 1.872 | | |
+| Thousand tokens/s | 29.8, 30.3, 33.3 | 32.4, 30.5, 31.8 | 32.9, 36.3, 37.7 | 33.4, 35.4, 36.7 |
+| Saved steps | 63, 60, 68 | 61, 61, 63 | 70, 71, 71 | 68, 69, 71 |
+| Honest hops unpaid, % | 1.5, 2.2, 1.4 | 1.7, 1.6, 1.9 | 0.2, 0.3, 0.6 | 0.7, 0.5, 0.4 |
+
+| The pilot | 0.6.0 | fa194b15 |
+|---|---|---|
+| Final loss | 2.552, 2.580, 2.561 | 2.535, 2.537, 2.552 |
+| Saved steps | 18, 19, 19 | 20, 17, 18 |
+| Tokens/s | 1,504; 1,528; 1,607 | 1,615; 1,530; 1,628 |
+
+The loss is lower in 11 of 12 pairs, with the same goodput and steps, probably because of the lower rates. The gain is under 15% of the time: no run of 102 s reached the median loss of 0.6.0 after 120 s.
 
 ## Two faults of the tools
 

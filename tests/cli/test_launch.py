@@ -142,11 +142,11 @@ def test_stranger_signs_up_installs_updates_and_is_paid(tmp_path, dataset, monke
         portal_url, machine = start_portal(run, issuer), Machine(run)
         run_command("admin", "new-release-key", key, "--url", f"{portal_url}releases")
         run_command("admin", "release", run.lab, first_build.parent, "--key", key)
+        run.wait_until(lambda: machine.run_shell(f"curl -fs {portal_url}releases/timestamp.json || true"))
         with open_browser() as browser:
             first_page, second_page = (sign_up(browser, portal_url, "ada", "Ada") for _ in range(2))
             account, command = first_page.inner_text("#account"), first_page.locator(".command").first.inner_text()
             assert f"your account {account} has an invite" in second_page.inner_text("#error")
-        run.wait_until(lambda: machine.run_shell(f"curl -fs {portal_url}releases/timestamp.json || true"))
         machine.run_shell(f"{command} {OPTIONS}")
         machine.start_service()
         run.wait_until(lambda: (machine.get_status()["credit"] or {}).get("final"))

@@ -7,10 +7,13 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import urlopen
 
 from playwright.sync_api import sync_playwright
 
 from tests.cli.commands import run_command
+from tests.volunteer.releases import write_build
 
 TERMS = "You give <b>computer time</b>.\nWe pay for verified work."
 PORTAL_PORT_OFFSET = 16
@@ -73,3 +76,19 @@ def sign_up(browser, url, subject, public_name="", has_lost_invite=False):
     page.get_by_role("button", name="Get my invite").click()
     page.wait_for_selector("#invite, #waiting, #error")
     return page
+
+
+def publish_release(site):
+    """Publish a release, and wait until the portal serves it."""
+    key, builds = site.directory / "release-key", site.directory / "builds"
+    write_build(builds, "1.0")
+    run_command("admin", "new-release-key", key, "--url", f"{site.url}releases")
+    run_command("admin", "sign-release", builds, "--key", key)
+    site.start_command("release", "admin", "release", site.lab, builds)  # A browser occupies this event loop.
+    assert site.wait_for_exit("release") == 0, site.read_log("release")
+
+    def is_served():
+        with contextlib.suppress(HTTPError), urlopen(f"{site.url}releases/install.sh"):
+            return True
+
+    site.wait_until(is_served)

@@ -67,7 +67,7 @@ class Site:
     async def serve_pages(self):
         lab = SimpleNamespace(get_view=lambda: PublicView(b"", settings, self.url), request_invite=self.request_invite)
         application = web.Application()
-        application.add_routes(SignupPages(lab, "secret", print).list_routes())
+        application.add_routes(SignupPages(lab, "secret", print, lambda: True).list_routes())
         application.router.add_route("*", "/provider/{name:.*}", self.answer_provider_request)
         async with TestServer(application) as server, contextlib.AsyncExitStack() as self.stack:
             self.url, self.issuer = str(server.make_url("")), str(server.make_url("/provider"))

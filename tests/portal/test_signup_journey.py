@@ -31,7 +31,16 @@ from swarmpipe.transport.endpoint import Endpoint
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.cli.stored_lab import read_state
-from tests.portal.provider import TERMS, log_in, open_browser, serve_provider, set_secret, sign_up, start_portal
+from tests.portal.provider import (
+    TERMS,
+    log_in,
+    open_browser,
+    publish_release,
+    serve_provider,
+    set_secret,
+    sign_up,
+    start_portal,
+)
 
 
 @pytest.fixture(scope="module")
@@ -93,6 +102,7 @@ def call_coordinator(directory, messages, reply_type=object):
 
 
 def test_identity_has_one_account_until_the_operator_revokes_it(site):
+    publish_release(site)
     with open_browser() as browser:
         page = browser.new_page()
         page.goto(site.url)

@@ -28,8 +28,8 @@ async def run_portal(directory: Path, address: Address, client_secret: str) -> N
 
     application = create_application()
     application.add_routes([web.get("/status.json", send_status), web.get("/about.json", send_description)])
-    application.add_routes(SignupPages(client, client_secret, log_line).list_routes())
     mirror = ReleaseMirror(GatewayStore(endpoint, lab.description.coordinators), directory / "releases", log_line)
+    application.add_routes(SignupPages(client, client_secret, log_line, mirror.has_release).list_routes())
     application.add_routes([web.get("/releases/{name}", mirror.send_file)])
     tasks = TaskSet()
     try:

@@ -38,6 +38,9 @@ class ReleaseMirror:
         with contextlib.suppress(OSError, ProtocolError):
             self._index = decode((directory / INDEX_FILE_NAME).read_bytes(), ReleaseIndex)
 
+    def has_release(self) -> bool:
+        return self._index is not None
+
     async def poll_store(self) -> None:
         """The copy stays available while the lab is down, as during its upgrade."""
         verification_time = -math.inf

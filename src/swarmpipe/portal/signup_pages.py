@@ -51,7 +51,10 @@ class Session:
 
 
 class SignupPages:
-    def __init__(self, lab: LabClient, client_secret: str, report: Callable[[str], None]) -> None:
+    def __init__(
+        self, lab: LabClient, client_secret: str, report: Callable[[str], None], has_release: Callable[[], bool]
+    ) -> None:
+        self._has_release = has_release
         self._lab = lab
         self._client_secret = client_secret
         self._report = report
@@ -113,6 +116,7 @@ class SignupPages:
         if public_name and (len(public_name) > MAX_ACCOUNT_LENGTH or find_account_name_rejection(public_name)):
             return await self._send_form(request, f"A name has 1 to {MAX_ACCOUNT_LENGTH} printable characters.", form)
         download_url = self._lab.get_view().download_url
+        is_self_hosted = download_url == self._get_settings().get_url("releases")
         async with asyncio.timeout(SIGNUP_TIMEOUT_S), session.lock:  # A second click waits for the first.
             if not session.invite_values:
                 session.is_unanswered = True
@@ -127,13 +131,18 @@ class SignupPages:
                     date = unix_time and time.strftime("%Y-%m-%d", time.gmtime(unix_time))
                     return self._render_page(request, 200, result=result, admission_date=date)
                 commands = list_install_commands(download_url, invite)
-                session.invite_values = {"result": result, "invite": invite, "commands": commands}
+                session.invite_values = {
+                    "result": result,
+                    "invite": invite,
+                    "commands": commands,
+                    "is_self_hosted": is_self_hosted,
+                }
         return web.Response(status=303, headers={"Location": f"../{INVITE_PATH}"})
 
     async def _send_invite(self, request: web.Request) -> web.Response:
         if not (values := self._get_session(request).invite_values):
             return await self._send_form(request)
-        return self._render_page(request, 200, **values)
+        return self._render_page(request, 200, has_release=self._has_release(), **values)
 
     def _report_errors(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.Response:

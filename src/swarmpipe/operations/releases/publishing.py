@@ -2,7 +2,6 @@
 
 import functools
 import tempfile
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,8 +17,6 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.store.base import MAX_OBJECT_BYTES, Store
 from swarmpipe.store.blobs import put_file
 from swarmpipe.store.releases import ReleaseIndex, fetch_index, get_build_key, get_index_key, list_index_keys
-
-MAX_CLOCK_ERROR_S = 600
 
 
 class _DirectoryFetcher(FetcherInterface):
@@ -47,8 +44,6 @@ def read_release(directory: Path) -> tuple[ReleaseIndex, ReleaseTerms]:
     except (RepositoryError, DownloadError) as error:
         raise UserError(f"{directory} is not an intact signed release: {error}") from error
     terms, serial = msgspec.convert(targets.unrecognized_fields[TERMS_FIELD], ReleaseTerms), targets.version
-    if (lead_s := serial / 1000 - time.time()) > MAX_CLOCK_ERROR_S:  # Workers would refuse later releases until then.
-        raise UserError(f"{directory} is dated {lead_s:,.0f} s ahead; correct the signer's clock, and sign again")
     names = ["install.sh", "install.ps1", "timestamp.json", f"{serial}.snapshot.json", f"{serial}.targets.json"]
     small_files = {path.name: path.read_bytes() for path in (*root_paths, *(directory / name for name in names))}
     return ReleaseIndex(serial, terms.version, small_files, list(builds)), terms
@@ -64,7 +59,10 @@ def check_build_names(published: ReleaseIndex, index: ReleaseIndex) -> None:
 def check_succession(published: ReleaseIndex, index: ReleaseIndex, is_confirmed: bool) -> None:
     """Raise UserError if the installed workers would refuse index, or end up with different builds of one version."""
     if index.serial <= published.serial and index != published:
-        raise UserError(f"this release was signed before the published one of {published.version}; sign it again")
+        raise UserError(
+            f"this release was signed before the published one of {published.version}; sign it again, with the copy "
+            "of the key's directory that signed that one"
+        )
     check_build_names(published, index)
     if is_confirmed:
         return

@@ -32,6 +32,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import create_directory, write_durably
 
 KEY_FILE_NAME = "release-key.pem"
+SERIAL_FILE_NAME = "last-serial"
 SIGNED_DIRECTORY_NAME = "signed"
 ROOT_LIFETIME = timedelta(days=20 * 365)
 RELEASE_LIFETIME = timedelta(days=365)  # Workers install no older one, which bounds how long a server can replay it.
@@ -45,10 +46,10 @@ def create_release_key(directory: Path, url: str, previous_directory: Path | Non
         raise UserError(str(error)) from error
     if directory.exists():
         raise UserError(f"{directory} exists; a new key needs a new directory")
-    signers, earlier_paths = [signer := CryptoSigner.generate_ed25519()], []
+    signers, earlier_paths, last_serial = [signer := CryptoSigner.generate_ed25519()], [], 0
     if previous_directory:
         signers.append(_load_signer(previous_directory))
-        earlier_paths = list_root_paths(previous_directory)
+        earlier_paths, last_serial = list_root_paths(previous_directory), _read_last_serial(previous_directory)
         if url != (previous_url := read_url(earlier_paths[-1])):
             raise UserError(f"{url=} must stay {previous_url!r}, which the installed workers poll")
     root = Root(len(earlier_paths) + 1, expires=datetime.now(UTC) + ROOT_LIFETIME, unrecognized_fields={URL_FIELD: url})
@@ -56,6 +57,7 @@ def create_release_key(directory: Path, url: str, previous_directory: Path | Non
         root.add_key(signer.public_key, role)
     create_directory(directory)
     write_durably(directory / KEY_FILE_NAME, [signer.private_bytes], private=True)
+    _write_last_serial(directory, last_serial)
     for path in earlier_paths:
         write_durably(directory / path.name, [path.read_bytes()])
     write_durably(directory / f"{root.version}.root.json", [_sign_metadata(root, *signers)])
@@ -85,7 +87,10 @@ def sign_release(directory: Path, key_directory: Path, at_step: int, spread_s: i
             "from scripts/create_build.py"
         )
     terms = ReleaseTerms(versions[0], read_url(root_paths[-1]), at_step, spread_s)
-    serial, expiry = time.time_ns() // 10**6, datetime.now(UTC) + RELEASE_LIFETIME
+    # Workers refuse a serial below one that they have seen. The clock orders the releases of two copies of a key.
+    serial = max(time.time_ns() // 10**6, _read_last_serial(key_directory) + 1)
+    _write_last_serial(key_directory, serial)
+    expiry = datetime.now(UTC) + RELEASE_LIFETIME
     targets = Targets(serial, expires=expiry, unrecognized_fields={TERMS_FIELD: msgspec.to_builtins(terms)})
     shutil.rmtree(output_directory := directory / SIGNED_DIRECTORY_NAME, ignore_errors=True)
     output_directory.mkdir()
@@ -105,6 +110,18 @@ def sign_release(directory: Path, key_directory: Path, at_step: int, spread_s: i
     for name, data in contents.items():
         write_durably(output_directory / name, [data])
     return terms
+
+
+def _read_last_serial(key_directory: Path) -> int:
+    path = key_directory / SERIAL_FILE_NAME
+    try:
+        return int(path.read_bytes()) if path.exists() else 0
+    except ValueError as error:
+        raise UserError(f"{path} is damaged; write the version of the latest timestamp.json into it") from error
+
+
+def _write_last_serial(key_directory: Path, serial: int) -> None:
+    write_durably(key_directory / SERIAL_FILE_NAME, [b"%d\n" % serial])
 
 
 def _load_signer(directory: Path) -> CryptoSigner:

@@ -196,7 +196,7 @@ def main():
         asyncio.run(write_run(directory, *SIZES[arguments.size], FULL_STEP_COUNT))
     else:
         with tempfile.TemporaryDirectory(dir=directory) as name:
-            os.environ["XDG_CACHE_HOME"] = name  # of `check`
+            os.environ["XDG_CACHE_HOME"] = os.environ["XDG_STATE_HOME"] = name  # of `check` and `ledger payout`
             measure_run(directory, Path(name), arguments.only)
 
 

@@ -152,6 +152,7 @@ was when they were written, some in earlier terms; sections "of 0.3.0" give the 
 - [stored-state](stored-state.md): a restore, a new process and a command on a backup start from a state that the log names
 - [held-credit](held-credit.md): transfers, and why cheating still loses money when silence only holds credit
 - [payouts](payouts.md): paying each credit once, through interruptions, restores and upgrades
+- [payout-evidence](payout-evidence.md): why a payout also relies on files and on the operator, and after which restores
 - [credit-loss](credit-loss.md): honest credit under crashes and failures of the lab
 
 ## Network

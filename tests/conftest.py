@@ -1,5 +1,6 @@
 import gc
 import os
+import secrets
 
 import pytest
 
@@ -19,6 +20,14 @@ def pytest_collection_modifyitems(items):
         other_count = max(0, (len(long_items) + len(other_items)) // remaining_count - len(first_items))
         items += first_items + other_items[:other_count]
         del long_items[::remaining_count], other_items[:other_count]
+
+
+@pytest.fixture(autouse=True)
+def isolate_state_directory(tmp_path_factory):
+    """`ledger payout` would otherwise compare the payouts of all tests whose runs have the same first step."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.getbasetemp() / "state" / secrets.token_hex(8)))
+        yield
 
 
 def pytest_collection_finish():

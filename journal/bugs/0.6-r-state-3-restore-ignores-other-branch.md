@@ -1,15 +1,19 @@
-# r-state-3: a restore ignores the payouts of a lab from another backup
+# r-state-3: a restore ignored the payouts of a lab from another backup
 
-**Found by** a seeded sequence of restores, and reduced by an independent review. **It is open.**
+**Found by** a seeded sequence of restores, and reduced by an independent review.
 
-**How it shows.** The lab is unreachable, so backup A is restored with a loss, and that lab makes a payout. The first lab's store returns, and backup B is restored. That restore is lossless, so its payout does not ask for `--last-payout`.
-It pays the same credit again, unless the earlier payout file is in the directory of its output or of a logged payout.
+**How it showed.** The lab was unreachable, so backup A was restored with a loss, and that lab made a payout. The first lab's store returned, and backup B was restored. That restore was lossless, so its payout did not ask for `--last-payout`,
+and paid the same credit again: 2,164 of 1,082 credits.
 
-**Cause.** The first restore could write only to backup A, and the second reads only backup B and the first lab's store. Its inputs are those of a run without the first restore, so it cannot tell the two apart. The first lab pays the same credit too if it simply starts again.
+**Cause.** The first restore could write only to backup A, and the second read only backup B and the first lab's store. The payout trusted the restore's proof, which covers one lab's entries and not the run's payouts.
 
-| Option | Why it was rejected |
-|---|---|
-| Every restore needs `--last-payout` | It burdens each lossless restore, depends on the operator's choice of the file, and misses the first lab's own start |
-| The payout command records its directories on the operator's machine | That machine is often lost with the lab, and a rehearsal's payout would block the real ones |
+**Fix.** The first payout after every restore needs `--last-payout`, and every payout is compared with the copies in the user's state directory. See [the design](../payout-evidence.md).
 
-**Test.** The expected failure is `test_restore_asks_for_the_last_payout_after_a_lossy_restore_of_another_backup` in `tests/known_bugs/test_restore_limits.py`.
+**Twins.** The first lab paid twice if it simply started again. So did the repetition of an interrupted payout in whose place another lab had paid, and a lab whose empty payouts had higher numbers than the other's file.
+A snapshot of a file system that passes for the latest store (K2) no longer pays twice either.
+
+**Cost.** A script that pays after a lossless restore needs the option once. `RunRestored` has one more field, so earlier restores keep their rule.
+
+**Tests.** `test_restore_asks_for_the_last_payout_after_a_lossy_restore_of_another_backup` in `tests/cli/test_restore_proof.py`, and `tests/ledger/test_payout_branches.py`.
+
+**What remains.** See [K43](0.6-K43-last-payout-is-trusted.md).

@@ -406,3 +406,13 @@ def test_object_of_a_backup_is_left_out_only_if_damaged_and_with_a_report(lab, b
     else:
         buckets[url].failing_prefixes = (key,)
         assert "SlowDown" in get_error(*command) and not (lab.root / "new").exists()
+
+
+def test_restore_asks_for_the_last_payout_after_a_lossy_restore_of_another_backup(lab):
+    lab.back_up()
+    other_backup = shutil.copytree(lab.backup, lab.root / "other-backup")
+    unreachable = lab.lab.rename(lab.root / "unreachable")
+    run_command(*lab.get_restore_command("--yes", source=other_backup, name="paying"))
+    unreachable.rename(lab.lab)
+    run_command(*lab.get_restore_command("--yes"))
+    assert read_state(lab.root / "new/coordinator-0").ledger.payouts.has_lost_history

@@ -8,10 +8,10 @@ import pytest
 
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.store.original import mark_original
-from tests.cli.commands import capture_command, run_command
-from tests.cli.stored_lab import StoredLab, read_state
-from tests.ledger.run_log import create_restore
-from tests.ledger.test_payouts import create_paid_lab
+from tests.cli.commands import capture_command
+from tests.cli.stored_lab import StoredLab
+from tests.ledger.paying_lab import read_csv
+from tests.ledger.test_payout_branches import Branches
 
 
 @pytest.fixture
@@ -39,20 +39,12 @@ def test_restore_fences_a_directory_that_a_frozen_process_locks(lab):
         assert "The old lab is fenced" in capture_command(*lab.get_restore_command(source=lab.lab))[1]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the file records the lost payout")
-def test_last_payout_none_pays_nothing_twice(tmp_path, monkeypatch):
-    paid = create_paid_lab(tmp_path / "lost", monkeypatch, "ab", [1, 1]).pay_budget()
-    lab = create_paid_lab(tmp_path / "restored", monkeypatch, "ab", [1, 1])
-    lab.append_entry(create_restore(is_complete=False))
-    assert lab.pay_budget("100", "--last-payout=none") != paid
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the restored backup records the lab that has paid")
-def test_restore_asks_for_the_last_payout_after_a_lossy_restore_of_another_backup(lab):
-    lab.back_up()
-    other_backup = shutil.copytree(lab.backup, lab.root / "other-backup")
-    unreachable = lab.lab.rename(lab.root / "unreachable")
-    run_command(*lab.get_restore_command("--yes", source=other_backup, name="paying"))
-    unreachable.rename(lab.lab)
-    run_command(*lab.get_restore_command("--yes"))
-    assert read_state(lab.root / "new/coordinator-0").ledger.payouts.has_lost_history
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="neither the lab nor the machine has a record of it")
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_payout_that_another_lab_has_made_from_another_machine_is_not_repeated(tmp_path, monkeypatch, is_restored):
+    branches = Branches(tmp_path, monkeypatch)
+    branches.restore_lab(branches.first, is_complete=False).pay_budget("100", "--last-payout=none")
+    branches.replace_machine()
+    lab = branches.restore_lab(branches.first, is_complete=False) if is_restored else branches.first
+    command = branches.select_lab(lab).get_payout_command("100", *["--last-payout=none"] * is_restored)
+    assert capture_command(*command)[0] or not any(int(row["credit"]) for row in read_csv(command[-1]))

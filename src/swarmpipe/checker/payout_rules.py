@@ -17,6 +17,7 @@ class PayoutRules:
         self._findings = findings
         self._rows: list[PayoutRow] = []  # of the payout in progress
         self._number = 0
+        self._unconfirmed_credits: dict[str, int] = {}  # the totals of the latest payout, until its file is written
         self._covered_credits: dict[str, int] = {}  # by account
         self._paid_limits: dict[str, int] = {}  # by account: the total_credit of its latest row with an amount
 
@@ -26,6 +27,8 @@ class PayoutRules:
             self._rows += [replace(row, account=canonicalize_account_name(row.account)) for row in entry.rows]
             if entry.is_last:
                 self._check_payout(entry.payout)
+        elif isinstance(entry, entries.PayoutWritten) and entry.number == self._number:
+            self._covered_credits |= self._unconfirmed_credits
 
     def check_totals(self, node_rows: Iterable[NodeRow]) -> None:
         earned_credits = Counter[str]()
@@ -49,10 +52,10 @@ class PayoutRules:
                 or row.amount > 0 >= row.credit
             ):
                 self._report(f"payout {payout.number} pays credit of account {row.account!r} a second time")
-            self._covered_credits[row.account] = row.total_credit
+            self._covered_credits[row.account] = row.total_credit - row.credit
             if row.amount:
                 self._paid_limits[row.account] = row.total_credit
-        self._number = payout.number
+        self._number, self._unconfirmed_credits = payout.number, {row.account: row.total_credit for row in self._rows}
 
     def _report(self, message: str) -> None:
         self._findings.add_violation(Promise.CREDIT_AND_EXCLUSION, message)

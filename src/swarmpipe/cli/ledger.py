@@ -63,8 +63,8 @@ def add_commands(subparsers: Subparsers) -> None:
     help_text = "the last step that you paid from period exports, or none; required once after an upgrade"
     parser.add_argument("--paid-through", metavar="STEP", type=parse_paid_step, help=help_text)
     parser.add_argument("--yes", action="store_true", help="confirm that the periods after --paid-through are unpaid")
-    help_text = "the last file that this command wrote, or none; required once after a restore that lost entries"
-    parser.add_argument("--last-payout", metavar="FILE", help=help_text)
+    help_text = "the last file that this command wrote, or none; required once after each restore; repeatable"
+    parser.add_argument("--last-payout", metavar="FILE", action="append", help=help_text)
     parser.set_defaults(run=run_payout)
 
     parser = add_command(commands, "unverified", "list the held or void credit that `admin compensate` can pay")
@@ -259,7 +259,7 @@ def run_payout(arguments: argparse.Namespace) -> None:
     if arguments.budget is not None and arguments.currency is None:
         raise UserError("--budget needs --currency, such as USD")
     with open_log_writer(get_run_location(arguments)) as writer:
-        statements, last_payout = Statements(writer.archive), arguments.last_payout
+        statements, last_payouts = Statements(writer.archive), arguments.last_payout
         book = statements.state.ledger.payouts
         latest_number = book.items[-1].payout.number if book.items else 0
         if arguments.reprint is not None:
@@ -272,7 +272,7 @@ def run_payout(arguments: argparse.Namespace) -> None:
                 minimum=arguments.minimum,
                 paid_through=arguments.paid_through,
                 is_confirmed=arguments.yes,
-                last_payout=last_payout if last_payout in (None, "none") else Path(last_payout),
+                last_payouts=last_payouts and [Path(text) for text in last_payouts if text != "none"],
             )
             payout, rows = make_payout(statements, request, writer.commit_entries)
     amount, budget = (format_amount(n, payout.decimal_count) for n in (sum(row.amount for row in rows), payout.budget))

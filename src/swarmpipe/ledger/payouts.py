@@ -41,7 +41,8 @@ class PayoutBook(msgspec.Struct):
     min_entry_count: int = 0  # A payout that was computed from a shorter log is outdated.
     is_written: bool = True  # The command of the latest payout has confirmed its file.
     has_imported_history: bool = False  # No payout has said what was paid before the upgrade.
-    has_lost_history: bool = False  # Likewise, for the entries that a restore lacks.
+    has_lost_history: bool = False  # Likewise, for what other labs of the run paid before a restore.
+    has_lost_entries: bool = False  # That restore was lossy.
 
     def find_rejection(self, payout: Payout, part_index: int) -> str:
         """Return why this part may not be logged next, or ""."""
@@ -58,14 +59,15 @@ class PayoutBook(msgspec.Struct):
         if is_last:
             self.items.append(logged)
             self.min_entry_count, self.is_written = entry_index + 1, False
-            self.has_imported_history = self.has_lost_history = False
+            self.has_imported_history = self.has_lost_history = self.has_lost_entries = False
 
     def confirm_file(self, number: int) -> None:
         if self.items and self.items[-1].payout.number == number:
             self.is_written = self.items[-1].is_confirmed = True
 
-    def record_loss(self, entry_index: int) -> None:
-        """Later payouts may exist, and only the operator's last file can tell."""
+    def record_restore(self, entry_index: int, is_lossy: bool) -> None:
+        """Later payouts may exist, even in a lab of which a lossless restore knows nothing. Only their files tell."""
+        self.has_lost_entries |= is_lossy
         self.min_entry_count, self.is_written, self.has_lost_history = entry_index + 1, True, True
 
 

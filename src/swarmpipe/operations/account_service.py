@@ -7,7 +7,8 @@ import msgspec
 
 from swarmpipe.coordinator.process import Coordinator
 from swarmpipe.ledger.payouts import select_latest_payouts
-from swarmpipe.operations.payouts import get_payee, read_rows
+from swarmpipe.operations.payout_history import get_payee
+from swarmpipe.operations.payouts import read_rows
 from swarmpipe.operations.volunteer_messages import AccountAction, AccountSummary, MachineRow, ManageAccount
 from swarmpipe.protocol.account_names import (
     MAX_ACCOUNT_LENGTH,

@@ -1,6 +1,5 @@
 """Computes a payout, logs it, and only then writes its file."""
 
-import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
@@ -9,8 +8,9 @@ from pathlib import Path
 from typing import Literal
 
 from swarmpipe.ledger.payouts import LoggedPayout, Payout, PayoutRow, divide_budget, select_latest_payouts
+from swarmpipe.operations.payout_history import PayoutHistory, create_totals, get_payee, is_covered, subtract_payout
 from swarmpipe.protocol.encoding import encode
-from swarmpipe.reports.payout_files import PaidTotals, format_payout, get_decimal_count, parse_amount, read_payout
+from swarmpipe.reports.payout_files import PaidTotals, format_payout, get_decimal_count, parse_amount
 from swarmpipe.reports.statements import Period, Statements
 from swarmpipe.runlog.decoding import decode_entry
 from swarmpipe.runlog.entries import OperatorEntry, PayoutLogged, PayoutWritten
@@ -30,7 +30,7 @@ class PayoutRequest:
     output_path: Path
     minimum: str = "0"
     paid_through: int | Literal["none"] | None = None
-    last_payout: Path | Literal["none"] | None = None
+    last_payouts: Sequence[Path] | None = None  # It is empty if the operator says that the log lacks no payout.
     is_confirmed: bool = False  # The periods that follow the last step and paid_through are unpaid.
 
 
@@ -42,7 +42,15 @@ def make_payout(
     decimal_count = get_decimal_count(currency := request.currency.upper())
     budget = parse_amount(request.budget, decimal_count, "budget")
     minimum = parse_amount(request.minimum, decimal_count, "minimum")
-    if not book.is_written:
+    if state.step < 0:
+        raise UserError("the run has saved no step, so there is no credit to pay")
+    history = PayoutHistory(state, [path, *(request.last_payouts or ())])
+    given = {item: history.read_totals(item) for item in request.last_payouts or ()}
+    logged = _read_totals(statements, book.items[-1]) if book.items else PaidTotals()
+    earlier, is_unconfirmed = subtract_payout(logged), book.items and not book.items[-1].is_confirmed
+    if is_unconfirmed and not all(is_covered(totals, earlier) for totals in given.values()):
+        logged.rows = earlier.rows  # The given files include that payout if it was paid.
+    elif not book.is_written:
         latest = book.items[-1].payout
         if (latest.output_path, latest.currency, latest.budget, latest.minimum) != (
             str(path),
@@ -65,15 +73,16 @@ def make_payout(
         raise UserError(f"--output {path} must be a new file in an existing directory; nothing was paid")
     if not 0 < budget >= minimum:
         raise UserError(f"budget={request.budget} must be positive, and at least minimum={request.minimum}")
-    if state.step < 0:
-        raise UserError("the run has saved no step, so there is no credit to pay")
-    paid = _load_paid_totals(statements, request, currency)
+    paid = _merge_totals(statements, request, logged, given)
+    history.check_coverage(paid)
+    _cover_periods(statements, request, paid)
+    _convert_currency(statements, paid, currency)
     rows = divide_budget(sum_earned_credit(state)[0], paid.rows, budget, minimum)
     terms = currency, decimal_count, budget, minimum, str(path)
     payout = Payout(paid.number + 1, state.entry_count, state.step, time.time(), *terms)
     parts = _split_rows(rows)
     commit_entries([PayoutLogged(payout, index, index == len(parts) - 1, part) for index, part in enumerate(parts)])
-    _write_file(state, payout, rows, path)
+    _write_file(state, payout, rows, path, history)
     commit_entries([PayoutWritten(payout.number)])
     return payout, rows
 
@@ -88,7 +97,7 @@ def reprint_payout(
     rows = read_rows(statements.index.archive, logged)
     if path.exists() and not _is_file_of(statements, logged, path):
         raise UserError(f"--output {path} exists, and is not payout {number}; give a new file with --reprint {number}")
-    _write_file(state, logged.payout, rows, path)
+    _write_file(state, logged.payout, rows, path, None if logged.is_confirmed else PayoutHistory(state, [path]))
     if logged is book.items[-1] and not book.is_written:
         commit_entries([PayoutWritten(number)])
     return logged.payout, rows
@@ -97,12 +106,6 @@ def reprint_payout(
 def read_rows(archive: Archive, logged: LoggedPayout) -> list[PayoutRow]:
     parts = (decode_entry(archive.read_entries(index, 1)[0]) for index in logged.entry_indices)
     return [row for part in parts if isinstance(part, PayoutLogged) for row in part.rows]
-
-
-def get_payee(state: RunState, account: str) -> str:
-    """Return the one spelling under which account is paid. An upgraded log can have several."""
-    spellings = state.accounts.list_spellings(account)
-    return state.accounts.resolve_name(spellings[0]) if spellings[1:] else next(iter(spellings), account)
 
 
 def list_lab_node_ids(state: RunState) -> set[int]:
@@ -143,40 +146,49 @@ def _is_file_of(statements: Statements, logged: LoggedPayout, path: Path) -> boo
     return path.read_bytes() == format_payout(statements.state, logged.payout, rows)
 
 
-def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: str) -> PaidTotals:
-    state, book, paid = statements.state, statements.state.ledger.payouts, PaidTotals()
-    if book.has_lost_history and request.last_payout is None:
+def _read_totals(statements: Statements, logged: LoggedPayout) -> PaidTotals:
+    rows = read_rows(statements.index.archive, logged)
+    return create_totals(statements.state, logged.payout.number, logged.payout.currency, rows)
+
+
+def _merge_totals(
+    statements: Statements, request: PayoutRequest, logged: PaidTotals, given: Mapping[Path, PaidTotals]
+) -> PaidTotals:
+    """Return what logged and the given files cover together."""
+    book = statements.state.ledger.payouts
+    if book.has_lost_history and request.last_payouts is None:
         raise UserError(
-            "this run was restored without its latest entries, which may include payouts; give the file of the last "
-            "payout as --last-payout FILE, or say that there is none with --last-payout none"
+            "this run was restored, so another of its labs may have made payouts that the log lacks; give the file of "
+            "the last payout as --last-payout FILE, or say that there is none with --last-payout none"
         )
-    if book.has_imported_history and request.paid_through is None and not isinstance(request.last_payout, Path):
+    if book.has_imported_history and request.paid_through is None and not given:
         raise UserError(
             "the release that started this run logged no payments; give the last step that you have paid as "
             "--paid-through STEP, or say that you have paid nothing with --paid-through none"
         )
-    if book.items:
-        latest = book.items[-1]
-        rows = read_rows(statements.index.archive, latest)
-        if request.last_payout == "none" and not latest.is_confirmed and any(row.amount for row in rows):
-            raise UserError(
-                f"payout {latest.payout.number} is logged, but its file may never have been written; write it with "
-                f"--reprint {latest.payout.number}, pay it unless you have, and give it as --last-payout"
-            )
-        paid = PaidTotals(
-            latest.payout.number, latest.payout.currency, {get_payee(state, row.account): row for row in rows}
+    if book.items and not book.items[-1].is_confirmed and any(row.amount for row in logged.rows.values()):
+        raise UserError(
+            f"payout {logged.number} is logged, but its file may never have been written; write it with "
+            f"--reprint {logged.number}, pay it unless you have, and give it as --last-payout"
         )
-    if isinstance(path := request.last_payout, Path):
-        if (given := read_payout(state, path)).number < paid.number:
-            raise UserError(f"{path} is payout {given.number}, but the log has payout {paid.number}; give the last one")
-        given.rows = {get_payee(state, name): row for name, row in given.rows.items()}
-        _cover_credit(given, {name: row.total_credit for name, row in paid.rows.items()})
-        paid = given
-    known_paths = [request.output_path, path, *(Path(item.payout.output_path) for item in book.items)]
-    _check_no_later_file(state, paid.number, {item.parent for item in known_paths if isinstance(item, Path)})
+    paid = logged
+    for path, totals in sorted(given.items(), key=lambda item: item[1].number):
+        lacks_credit = not is_covered(PaidTotals(rows=logged.rows), totals)
+        if totals.number < logged.number and lacks_credit and is_covered(totals, logged):
+            raise UserError(
+                f"{path} is payout {totals.number}, but the log has payout {logged.number}; give the last one"
+            )
+        credits = {name: row.total_credit for name, row in paid.rows.items()}
+        paid = PaidTotals(max(paid.number, totals.number), totals.currency, dict(totals.rows))
+        _cover_credit(paid, credits)
+    return paid
+
+
+def _cover_periods(statements: Statements, request: PayoutRequest, paid: PaidTotals) -> None:
+    state, book = statements.state, statements.state.ledger.payouts
     if isinstance(request.paid_through, int):
         # The lost lab may have paid later steps, and with them all that was pending when this log lost its entries.
-        is_lost = book.has_lost_history and request.paid_through > state.backups.lost_step
+        is_lost = book.has_lost_entries and request.paid_through > state.backups.lost_step
         last_step = state.backups.lost_step if is_lost else request.paid_through  # An upgraded log may have skipped it.
         if not (is_lost or request.is_confirmed):
             _check_no_later_period(statements, last_step)
@@ -185,12 +197,16 @@ def _load_paid_totals(statements: Statements, request: PayoutRequest, currency: 
             if row.node_id not in lab_node_ids:
                 credits[get_payee(state, row.account)] += row.payable + row.compensation + row.pending * is_lost
         _cover_credit(paid, +credits)
+
+
+def _convert_currency(statements: Statements, paid: PaidTotals, currency: str) -> None:
+    """Give paid the total amounts of currency."""
+    state = statements.state
     if paid.currency != currency:
-        logged = select_latest_payouts(book.items).get(currency)
+        logged = select_latest_payouts(state.ledger.payouts.items).get(currency)
         rows = read_rows(statements.index.archive, logged) if logged else []
         amounts = Counter({get_payee(state, row.account): row.total_amount for row in rows})
         paid.rows = {name: PayoutRow(name, 0, 0, row.total_credit, amounts[name]) for name, row in paid.rows.items()}
-    return paid
 
 
 def _check_no_later_period(statements: Statements, paid_step: int) -> None:
@@ -203,23 +219,6 @@ def _check_no_later_period(statements: Statements, paid_step: int) -> None:
                 f"export without an end included them; give --paid-through {last_step} if you have paid them, or add "
                 "--yes to pay them now"
             )
-
-
-def _check_no_later_file(state: RunState, number: int, directories: set[Path]) -> None:
-    """Raise UserError if a file in directories disproves that payout number, or none, was the run's last one.
-
-    That reveals a wrong --last-payout, and also a lab that cannot tell that its log is old.
-    """
-    numbers: dict[Path, int] = {}
-    for path in (path for directory in directories for path in directory.glob("*.[cC][sS][vV]") if path.is_file()):
-        with contextlib.suppress(UserError, OSError), path.open("rb") as file:
-            if b"checksum" in file.readline():  # An export of the ledger can be large.
-                numbers[path] = read_payout(state, path).number
-    if numbers and numbers[latest_path := max(sorted(numbers), key=numbers.__getitem__)] > number:
-        raise UserError(
-            f"{latest_path} is payout {numbers[latest_path]} of this run, which the log lacks; give it as "
-            "--last-payout, or delete it if it was never paid"
-        )
 
 
 def _cover_credit(paid: PaidTotals, credits: Mapping[str, int]) -> None:
@@ -236,11 +235,17 @@ def _split_rows(rows: list[PayoutRow]) -> list[list[PayoutRow]]:
     return _split_rows(rows[: len(rows) // 2]) + _split_rows(rows[len(rows) // 2 :])
 
 
-def _write_file(state: RunState, payout: Payout, rows: Sequence[PayoutRow], path: Path) -> None:
+def _write_file(
+    state: RunState, payout: Payout, rows: Sequence[PayoutRow], path: Path, history: PayoutHistory | None
+) -> None:
+    """history is None for a payout whose file the operator has had."""
+    data = format_payout(state, payout, rows)
     try:
-        write_durably(path, [format_payout(state, payout, rows)])
+        if history:
+            history.add_copy(create_totals(state, payout.number, payout.currency, rows), data)
+        write_durably(path, [data])
     except OSError as error:
         raise UserError(
-            f"payout {payout.number} is logged, but {path} cannot be written ({error.strerror}); "
+            f"payout {payout.number} is logged, but {path} or its copy cannot be written ({error}); "
             f"write it elsewhere with --reprint {payout.number}"
         ) from error

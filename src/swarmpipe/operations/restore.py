@@ -289,6 +289,7 @@ class _Restore:
             revokes_invites,
             not self._keeps_address(),
             separates_holds=True,
+            requires_last_payout=True,
         )
         data = encode(entry)
         entry_key = create_entry_key(generation, archive.read_position(), data).format()
@@ -328,12 +329,12 @@ class _Restore:
     def _describe_outcome(self) -> list[str]:
         state, lines = self._state, list[str]()
         if self._loss_reason:
-            lines.append(
-                f"{self._loss_text} The run continues with the new id {state.backups.run_id}. Its next "
-                "`swarmpipe ledger payout` needs --last-payout with the latest payout file, or with none."
-            )
+            lines.append(f"{self._loss_text} The run continues with the new id {state.backups.run_id}.")
         else:
             lines.append(f"The new lab continues from step {state.step}, with every entry of {self._source.name}.")
+        lines.append(
+            "The next `swarmpipe ledger payout` needs --last-payout with the latest payout file, or with none."
+        )
         lines += [self._damage_text, self._describe_settings()]
         if (held_credit := state.accounts.credit.held) and (self._loss_reason or "authority" in self._consequences):
             lines.append(

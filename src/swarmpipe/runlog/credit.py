@@ -229,7 +229,7 @@ class Ledger(msgspec.Struct):
 
     def apply_loss(self, entry_index: int, separates_holds: bool) -> None:
         """A restore lacks later entries. They may have had payouts, and have released the evidence of open checks."""
-        self.payouts.record_loss(entry_index)
+        self.payouts.record_restore(entry_index, is_lossy=True)
         for node_id in sorted(self.audited_ids):
             self._open_balance(node_id).escrow.detach_holds(separates_holds)
 

@@ -533,6 +533,7 @@ class RunRestored(BaseEntry, frozen=True):
     revokes_invites: bool = False  # The authority that they name has not endorsed the new one.
     changes_addresses: bool = False  # No coordinator has an address of the former lab, which its invites name.
     separates_holds: bool = False  # The credit that it detaches does not wait for the checks of an earlier loss.
+    requires_last_payout: bool = False  # The next payout needs the operator's last file, even if is_complete.
 
 
 class StepsSkipped(BaseEntry, frozen=True):

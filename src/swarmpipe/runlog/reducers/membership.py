@@ -102,6 +102,8 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
             if not entry.is_complete:
                 state.ledger.apply_loss(state.entry_count, entry.separates_holds)
                 backups.lost_step = state.step
+            elif entry.requires_last_payout:
+                state.ledger.payouts.record_restore(state.entry_count, is_lossy=False)
             backups.add_lab(entry.grant_public_key, starts_history=not entry.is_complete)
             backups.generation, backups.pin_end_steps, state.removed_referee_ids = entry.generation, {}, set()
             state.leader_index, state.supervisor_indices, state.supervisor_hosts, state.added_referees = -1, [], [], []

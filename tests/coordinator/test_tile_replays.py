@@ -4,12 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from swarmpipe.coordinator.audit.tile_replays import TileReplays
+from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, ReplayCancelled, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
 from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport, TilesMissing
 from swarmpipe.protocol.work import AggregateStatement
+from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
+from tests.coordinator import scripted_stage
 from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
 
 SUBJECT_ID = 100
@@ -326,3 +329,18 @@ def test_straggler_with_few_tiles_gets_no_time_for_its_bytes(monkeypatch):
         member.create_heartbeat = lambda: Heartbeat(stage.state.step, 0.1, 0.0, True, [], report)
     stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: None
     assert SUBJECT_ID not in list_aggregator_ids(stage.prepare_record(timeout_s=4.0))
+
+
+def test_every_withheld_tile_of_an_omitted_aggregator_is_checked(monkeypatch):
+    layout = create_layout(config := scripted_stage.CONFIG.replace_values(tile_rows=2), 1)
+    (weights := SavedWeights(layout)).reset(0, create_initial_weights(layout))
+    for name, value in {"CONFIG": config, "LAYOUT": layout, "WEIGHTS": weights}.items():
+        monkeypatch.setattr(scripted_stage, name, value)
+    stage = ScriptedStage()
+    stage.save_steps(3)
+    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: "withheld"
+    stage.prepare_record()
+    withheld_indices = set(stage.members[SUBJECT_ID].list_own_indices(stage.supervisor.saver.round.plan))
+    checks = stage.supervisor.audits._log.checks.values()
+    assert len(withheld_indices) > 32
+    assert {check.task.statement.read(AggregateStatement).tile_index for check in checks} >= withheld_indices

@@ -1,6 +1,5 @@
 """Open bugs that let forged work into a saved step or into the ledger, with scripted workers."""
 
-from swarmpipe.protocol.work import AggregateStatement
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
@@ -62,17 +61,3 @@ def test_aggregator_cannot_double_its_share_by_omitting_half_of_the_inputs():
     stage.save_steps(3)
     stage.members[SUBJECT_ID].select_contributors = lambda plan: sorted(plan.contributors)[:4]
     assert SUBJECT_ID not in {tile.aggregator_id for tile in stage.save_steps()[0].tiles}
-
-
-@mark_open("an omission opens at most MAX_OMISSION_CHECK_COUNT checks")
-def test_every_withheld_tile_of_an_omitted_aggregator_is_checked(monkeypatch):
-    """This stage has few tiles, so the limit of 32 is lowered."""
-    monkeypatch.setattr("swarmpipe.coordinator.audit.tile_replays.MAX_OMISSION_CHECK_COUNT", 1)
-    stage = ScriptedStage()
-    stage.save_steps(3)
-    stage.members[SUBJECT_ID].get_replay_outcome = lambda verifier_id: "withheld"
-    stage.prepare_record()
-    withheld_indices = set(stage.members[SUBJECT_ID].list_own_indices(stage.supervisor.saver.round.plan))
-    checks = stage.supervisor.audits._log.checks.values()
-    require_setup(checks, "a check")
-    assert {check.task.statement.read(AggregateStatement).tile_index for check in checks} >= withheld_indices

@@ -45,7 +45,6 @@ from swarmpipe.verification.round_rules import is_planned, read_proof
 MIN_OUTLIER_COUNT = 2  # of replays
 OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
 OPENED_PERIOD = 20  # An attempt has the time to download at most one in this many inputs.
-MAX_OMISSION_CHECK_COUNT = 32  # An aggregator of `20b` has about 20 redrawn tiles.
 MAX_STRAGGLER_SHARE = 1 / 8  # of a stage. So few tiles get three median attempts in all, scaled by their bytes.
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
@@ -343,13 +342,8 @@ class TileReplays:
             for replay in replays:
                 replay.cancel_peer()
                 self.table.remove_check(replay)
-            # A forger mostly withholds from a new auditor, since it knows the others. It can add true tiles as decoys.
-            remaining_count = MAX_OMISSION_CHECK_COUNT
-            for replay in sorted(replays, key=lambda replay: replay.has_fixed_peer):
-                statements = list(replay.statements.values())
-                count = min(max(remaining_count, int(replay.state in PAUSING_STATES)), len(statements))
-                remaining_count -= count
-                for signed in self.stage.random.sample(statements, count):
+            for replay in replays:  # A forger can withhold true tiles as decoys, so a sample would not suffice.
+                for signed in replay.statements.values():
                     self.open_tile_check(signed, replay.state)
             if all(replay.state != "disputed" for replay in replays):
                 self.unserved_ids.add(aggregator_id)

@@ -118,7 +118,7 @@ class LogRules:
 
     def is_holding(self, work_step, step):
         """Return whether the holding period of work_step certainly includes step."""
-        if not step - self.holding_steps + 1 < work_step < step:
+        if work_step >= step or (self.holding_s == math.inf and work_step <= step - self.holding_steps + 1):
             return False
         return self.training_times[step - 1] - self.training_times[work_step] < self.holding_s
 

@@ -4,9 +4,11 @@ import pytest
 
 from swarmpipe.config.defaults import create_config
 from swarmpipe.reports.explanation import list_balance_reasons
+from swarmpipe.runlog import entries
 from swarmpipe.runlog.credit import get_stake
 from tests.ledger.run_log import START_TIME, RunLog, check_credit_rules
 
+HOUR_S = 3600
 DAY_S = 86_400
 
 
@@ -48,3 +50,19 @@ def test_run_with_holding_steps_counts_only_steps(tmp_path):
         log.save_step()
     assert log.get_amounts(100) == (0, 2, 0)
     assert create_config(log.config.get_values()) == log.config
+
+
+@pytest.mark.parametrize("first_interval_s", [HOUR_S, 6 * HOUR_S])
+def test_credit_is_pending_for_72_hours_after_step_interval_s_is_lowered(tmp_path, first_interval_s):
+    log = RunLog(tmp_path, list("abcdef"), step_interval_s=first_interval_s)
+    log.append_entry(entries.SettingsChanged({"step_interval_s": HOUR_S}))
+    log.save_step(unix_time=START_TIME + HOUR_S)
+    log.save_step(log.create_work(100, [2]), unix_time=START_TIME + 2 * HOUR_S)
+    assert log.state.config.optimizer.step_interval_s == HOUR_S
+    assert log.get_amounts(100) == (0, 2, 0)
+    for hour_count in range(3, 73):
+        log.save_step(unix_time=START_TIME + hour_count * HOUR_S)
+    assert log.get_amounts(100) == (0, 2, 0)
+    for hour_count in range(73, 76):
+        log.save_step(unix_time=START_TIME + hour_count * HOUR_S)
+    assert log.get_amounts(100) == (2, 0, 0) and check_credit_rules(log) == []

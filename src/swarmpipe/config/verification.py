@@ -17,5 +17,5 @@ class VerificationConfig(msgspec.Struct, frozen=True, kw_only=True):
     heldout_token_count: Count | None = None  # of each dataset; None follows the model's size
     # Each byte of a tile stands for this many when a round chooses its proofs. Only a scenario's [emulation] sets it.
     emulated_size_ratio: Positive = 1.0
-    holding_steps: Count  # create_config derives it from holding_s
+    holding_steps: Count  # The holding period without holding_s, from which create_config derives it.
     holding_s: Positive | None = None  # of training time. create_config sets it unless holding_steps is given.

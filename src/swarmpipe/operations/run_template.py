@@ -122,8 +122,8 @@ KEY_DESCRIPTIONS = {
         "screen_interval_hops": "Mean number of hops between two random screens of a replica.",
         "probe_rate": "Share of microbatches that carry held-out data to score paths.",
         "heldout_token_count": "Tokens of each dataset in the held-out loss. The default follows the model's size.",
-        "holding_steps": "Steps after a node's last work until its pending credit becomes final.",
-        "holding_s": "Seconds of training after which it is final in any case. 72 hours, unless holding_steps is set.",
+        "holding_steps": "Steps of a flag's suspension. Without holding_s, also of the holding period.",
+        "holding_s": "Training time until a stopped node's credit is final. 72 hours, unless holding_steps is set.",
     },
 }
 

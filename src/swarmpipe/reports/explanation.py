@@ -89,7 +89,7 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
         if holding_s := state.config.verification.holding_s:
             remaining_s = max(0.0, balance.last_work_s + holding_s - state.training_s)
             step_s = max(estimate_step_s(state), state.config.optimizer.step_interval_s)
-            final_step = min(final_step, state.step + math.ceil(remaining_s / step_s) + 1)
+            final_step = state.step + math.ceil(remaining_s / step_s) + 1
         if (last_step := state.step if state.has_training_ended else estimate_last_step(state)) is not None:
             final_step = min(final_step, max(state.step, last_step))
         lines.append(

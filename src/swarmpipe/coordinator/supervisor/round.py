@@ -260,7 +260,7 @@ class Round:
         if isinstance(phase, Aggregating) and node_id in phase.awaited_counts:
             del phase.awaited_counts[node_id]
             is_moved = stage.state.nodes[node_id].stage_index != stage.stage_index
-            if not (is_moved or member.is_isolated):
+            if not (is_moved or member.is_isolated or self._has_outage()):
                 self._offenses.suspend_node("aggregating", node_id, "it left during its duty")
         elif isinstance(phase, Prepared) and not phase.tally.is_proven:
             self.phase = Storing(phase.tally, stage.now + self._timeout_s)
@@ -401,7 +401,9 @@ class Round:
         phase.end_time = max(phase.end_time, stage.now + self._timeout_s)  # for a holder that leaves meanwhile
         owner_ids = set(map(self._get_owner_id, self.statements))
         round_s = self.phase_times.setdefault("proven_s", elapsed_s)
-        if rejected_ids := self.replays.list_rejected_ids(owner_ids, self._list_supplied_replicas(), round_s):
+        # An auditor that lacks only the tiles of departed aggregators is not cut off.
+        connected = self._list_supplied_replicas(i for i in self.statements if self._get_owner_id(i) in self.replicas)
+        if rejected_ids := self.replays.list_rejected_ids(owner_ids, connected, round_s):
             stage.emit("tiles_rejected", step=self.step, aggregator_ids=sorted(rejected_ids))
             self._failed_ids |= self.replays.unserved_ids & self.replicas.keys()
             self._reported = {
@@ -440,7 +442,7 @@ class Round:
                 self.replays.report_omission(node_id)
             statements = {index: statement for index, statement in self._reported.items() if mask >> index & 1}
             self._announce_result(statements, phase.tally.revision + 1)
-        self.unreachable = set(self.replicas.values()).difference(self._list_supplied_replicas())
+        self.unreachable = set(self.replicas.values()).difference(self._list_supplied_replicas(self.statements))
         self._stop_awaiting_unreachable()
 
     def _stop_awaiting_unreachable(self) -> None:
@@ -462,28 +464,34 @@ class Round:
         """If most aggregators have failed, and more than cheaters explain, the lab or the network is at fault.
 
         One that has not stored the others' tiles may be cut off, and one that fetches a state may have a silent source.
-        Only repeated failures suspend those.
+        After an outage, any may have waited for an absent node. Only repeated failures suspend those.
         """
         failed_count, all_count = (len(self._list_aggregators_without(kept)) for kept in (self.statements, ()))
         if 2 * failed_count <= max(all_count, min(len(self.plan.replicas), 2 * MIN_HOLDER_COUNT)):
             fetching_ids = {item.owner.node_id for item in self.assignments if item.source_ids}
             fetching_ids -= set(map(self._get_owner_id, self._reported)) | self.replays.unserved_ids
+            has_outage = self._has_outage()
             for node_id in sorted(self._failed_ids):
                 is_cut_off = self._missing_masks.get(node_id, ~0) & _create_mask(self.statements or self._reported)
                 if is_cut_off and (member := self.replicas.get(node_id)):
                     member.is_cut_off = True
-                if is_cut_off or node_id in fetching_ids:
+                if is_cut_off or has_outage or node_id in fetching_ids:
                     self._offenses.record_outcome("aggregating", node_id, has_failed=True)
                 else:
                     self._offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")
 
+    def _has_outage(self) -> bool:
+        """Return whether more replicas have left the round or become silent than churn and cheaters explain."""
+        absent_count = len(self.plan.replicas) - sum(member.is_reachable for member in self.replicas.values())
+        return absent_count > max(MIN_HOLDER_COUNT, DISHONEST_SHARE * len(self.plan.replicas))
+
     def _has_supplied_majority(self) -> bool:
-        supplied = self._list_supplied_replicas()
+        supplied = self._list_supplied_replicas(self.statements)
         return 2 * len(supplied) > len(self.replicas) and count_hosts(supplied) >= MIN_HOLDER_COUNT
 
-    def _list_supplied_replicas(self) -> list[Member]:
-        """Return the replicas that have reported no tile of the result as missing."""
-        mask = _create_mask(self.statements)
+    def _list_supplied_replicas(self, tile_indices: Iterable[int]) -> list[Member]:
+        """Return the replicas that have reported none of tile_indices as missing."""
+        mask = _create_mask(tile_indices)
         return [member for node_id, member in self.replicas.items() if not self._missing_masks.get(node_id, 0) & mask]
 
     def _announce_result(

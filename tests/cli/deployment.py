@@ -50,7 +50,7 @@ class ForkedCommand:
             target=execute_command, args=(log_path, list(map(str, arguments)), prepare, environment)
         )
         self._process.start()
-        self.kill, self.wait = self._process.kill, self._process.join
+        self.pid, self.kill, self.wait = self._process.pid, self._process.kill, self._process.join
 
     def poll(self):
         return self._process.exitcode

@@ -28,14 +28,16 @@ from swarmpipe.runlog.signups import hash_terms
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.anonymous import call_anonymously
 from swarmpipe.transport.endpoint import Endpoint
+from swarmpipe.volunteer.suitability import probe_run
+from swarmpipe.worker.settings import WorkerSettings
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
 from tests.cli.stored_lab import read_state
+from tests.cli.test_key_ownership import open_directory
 from tests.portal.provider import (
     TERMS,
     log_in,
     open_browser,
-    publish_release,
     serve_provider,
     set_secret,
     sign_up,
@@ -102,7 +104,6 @@ def call_coordinator(directory, messages, reply_type=object):
 
 
 def test_identity_has_one_account_until_the_operator_revokes_it(site):
-    publish_release(site)
     with open_browser() as browser:
         page = browser.new_page()
         page.goto(site.url)
@@ -113,8 +114,6 @@ def test_identity_has_one_account_until_the_operator_revokes_it(site):
         visits = ("ada", False), ("ada", True), ("bob", False)
         pages = [sign_up(browser, site.url, subject, "=Ada", has_lost_invite) for subject, has_lost_invite in visits]
         accounts, invites = ([page.inner_text(selector) for page in pages] for selector in ("#account", "#invite"))
-        command = pages[0].inner_text(".command")
-        assert command == f"curl -fsSL {site.url}releases/install.sh | sh -s -- {invites[0]}"
         assert "signed up before" in pages[1].inner_text("main")
     assert accounts[0] == accounts[1] != accounts[2] and len(set(invites)) == 3
     assert [describe_invite(invite).account for invite in invites[1:]] == accounts[1:]
@@ -128,6 +127,19 @@ def test_identity_has_one_account_until_the_operator_revokes_it(site):
     with open_browser() as browser:
         assert "revoked" in sign_up(browser, site.url, "ada").inner_text("#error")
     assert list_signups(site)["ada"]["state"] == "revoked"
+
+
+def test_doctor_accepts_only_members_with_a_replaced_invite(site, tmp_path):
+    def get_level(directory):
+        settings = WorkerSettings(directory=directory, invite=parse_invite(invite), listen_host="127.0.0.1")
+        return asyncio.run(probe_run(settings))[1][0].level
+
+    with open_browser() as browser:
+        invite = sign_up(browser, site.url, "hal").inner_text("#invite")
+    open_directory(tmp_path, invite)
+    with open_browser() as browser:
+        assert sign_up(browser, site.url, "hal", "", True).inner_text("#invite") != invite
+    assert (get_level(tmp_path), get_level(tmp_path / "new")) == ("ok", "fail")
 
 
 def test_visitor_beyond_the_daily_limit_waits_and_is_admitted_when_it_rises(site):

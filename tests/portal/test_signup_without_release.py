@@ -15,4 +15,7 @@ def test_signup_gives_no_install_command_without_a_release(site):
     assert page.is_visible("#no-release")
     publish_release(site)
     page.reload()
-    assert page.inner_text(".command").endswith(f"releases/install.sh | sh -s -- {page.inner_text('#invite')}")
+    assert (
+        page.inner_text(".command")
+        == f"curl -fsSL {site.url}releases/install.sh | sh -s -- {page.inner_text('#invite')}"
+    )

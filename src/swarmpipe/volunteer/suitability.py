@@ -91,8 +91,9 @@ async def probe_run(settings: WorkerSettings) -> tuple[RunConfig | None, list[Fi
     server = await open_probe_server(settings)
     with contextlib.closing(server):
         try:
-            join_request = create_join_request(settings, (await prepare_identity(settings, None)).seed)
-            offer = await request_offer(settings.invite, server.sockets[0].getsockname()[1], join_request)
+            identity = await prepare_identity(settings, None)
+            join_request, port = create_join_request(settings, identity.seed), server.sockets[0].getsockname()[1]
+            offer = await request_offer(settings.invite, port, join_request, identity.is_admitted)
         except (UnavailableError, UserError) as error:
             return None, [Finding("fail", "run", str(error))]
     assert offer.config is not None, "an offer without a rejection has the configuration"

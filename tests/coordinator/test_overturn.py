@@ -1,10 +1,17 @@
 """An overturn does not revive what its flag has ended: dropped updates, attestations and the failed hop."""
 
 import pytest
+from msgspec.structs import replace
 
-from swarmpipe.protocol.audit_messages import ACCUSATION_STEPS
+from swarmpipe.coordinator.audit.logged_checks import Origin
+from swarmpipe.coordinator.leader.commit_rule import find_blocker
+from swarmpipe.coordinator.leader.pending_audits import PendingAudits
+from swarmpipe.protocol.audit_messages import ACCUSATION_STEPS, ReceiptTask
 from swarmpipe.protocol.contact import REFEREE_ID
+from swarmpipe.protocol.signing import Signer
+from swarmpipe.protocol.work import Receipt
 from swarmpipe.runlog import entries
+from swarmpipe.runlog.messages import RecordAudits
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.coordinator.scripted_stage import UPSTREAM_ID, ScriptedStage
 from tests.ledger.paying_lab import PayingLab
@@ -230,3 +237,39 @@ def test_pass_after_its_subjects_flag_pays_its_auditor_once(tmp_path, monkeypatc
     lab.finish_run()
     assert (lab.get_amounts(100), lab.get_amounts(102)) == ((0, 0, 2), (expected_credit, 0, 0))
     assert not check_credit_rules(lab)
+
+
+def test_record_that_was_prepared_before_a_flag_opens_no_check_after_the_overturn():
+    stage = ScriptedStage()
+    stage.save_steps(2)
+    apply_entry(stage.state, entries.NodesAdmitted([entries.NodeRecord(200, b"key", "absent", b"", "", 1)]))
+    task = ReceiptTask(1, Signer(200, bytes(32)).sign(Harness().sign_receipt().read(Receipt)))
+    stage.supervisor.audits._log.open_check(Origin(task), is_certain=True)
+    assert [event.node_id for event in stage.prepare_record().audits.checks] == [200]
+    outdated = stage.prepared
+    stage.apply_entry(entries.NodesFlagged([entries.Flag(200, "forward", b"")]))
+    stage.apply_entry(entries.FlagOverturned(200))
+    assert find_blocker(stage.state, outdated)
+    stage.save_steps()
+    assert not stage.state.ledger.get_balance(200).open_checks
+
+
+def test_leader_drops_the_outcomes_from_before_an_overturn():
+    harness = Harness(audit_rate=1.0)
+    harness.submit()
+    pending = PendingAudits(state := harness.stage.state)
+    message = RecordAudits(entries.AuditsRecorded.create(1, harness.audits.get_outcomes()), state.entry_count)
+    pending.add_message(1, message)
+    assert pending.propose_entry(0.0)
+    for entry in (entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"")]), entries.FlagOverturned(SUBJECT_ID)):
+        apply_entry(state, entry)
+        pending.handle_entry(entry, 0.0)
+    pending.add_message(1, message)
+    assert pending.propose_entry(0.0) is None
+
+
+def test_receipt_with_a_falsely_new_version_gets_no_check_in_the_step_of_the_overturned_flag():
+    """The leader would refuse each record with that check, so the step would never be saved."""
+    overturn_new_flag(harness := Harness())
+    receipt = harness.signers[SUBJECT_ID].sign(replace(harness.sign_receipt().read(Receipt), version=9))
+    assert harness.audits._log.open_check(Origin(ReceiptTask(1, receipt))) is None

@@ -4,10 +4,15 @@ import asyncio
 
 import pytest
 
+from swarmpipe.coordinator.audit.logged_checks import Progress
 from swarmpipe.coordinator.leader.operator_rules import find_operator_rejection
+from swarmpipe.protocol.audit_messages import Attestation
+from swarmpipe.protocol.encoding import encode
+from swarmpipe.protocol.signing import Signer
 from swarmpipe.runlog import entries
 from swarmpipe.verification.evidence_keys import put_verdict
 from tests.cli.commands import run_command
+from tests.ledger.run_log import check_credit_rules
 from tests.ledger.test_held_credit import get_columns
 
 FLAG = entries.Flag(100, "forward mismatch", bytes(32))
@@ -63,7 +68,34 @@ def store_verdict_without_evidence(lab):
     asyncio.run(put_verdict(lab.store, FLAG))
 
 
-@pytest.mark.parametrize("fail_replay", [log_dispute, store_verdict_without_evidence])
+def log_progress(lab, progress):
+    (check_id,) = lab.state.ledger.get_balance(100).open_checks
+    lab.record_checks(entries.CheckProgress(check_id, 100, encode(progress), is_held=True))
+
+
+def log_dispute_of_0_6_0(lab):
+    log_progress(lab, Progress("held", attestations=[Signer(101, bytes(32)).sign(Attestation(b"statement", b""))]))
+
+
+def log_alarm_of_screen(lab):
+    log_progress(lab, Progress("held", screener_id=101))
+
+
+def log_verdict_without_evidence(lab):
+    lab.append_entry(entries.VerdictsFound([FLAG]))
+
+
+@pytest.mark.parametrize("add_verdict", [store_verdict_without_evidence, log_verdict_without_evidence])
+def test_node_whose_verdict_has_no_evidence_is_not_compensated(lab, add_verdict):
+    lab.hold_credit(100)
+    lab.hold_credit(101)
+    add_verdict(lab)
+    assert not lab.compensate("--account=a") and not lab.compensate("--node=100") and lab.compensate()
+    assert (get_columns(lab, 100).get("compensation"), get_columns(lab, 101)["compensation"]) == (None, 2)
+    assert check_credit_rules(lab) == []
+
+
+@pytest.mark.parametrize("fail_replay", [log_dispute, log_dispute_of_0_6_0, log_alarm_of_screen])
 def test_node_with_a_failed_replay_is_compensated_only_by_its_id(lab, fail_replay):
     lab.hold_credit(100)
     lab.hold_credit(101)
@@ -76,6 +108,7 @@ def test_node_with_a_failed_replay_is_compensated_only_by_its_id(lab, fail_repla
 
 def test_verdict_from_before_an_overturn_prevents_no_compensation(lab):
     store_verdict_without_evidence(lab)
+    log_verdict_without_evidence(lab)
     lab.append_entry(entries.NodesFlagged([FLAG]))
     lab.overturn_flag(100)
     lab.save_work()

@@ -108,7 +108,8 @@ def test_further_verdicts_precede_the_repeated_step(tmp_path, released_ids, monk
     # The fixture has concealed each verdict from step - 1. The checker permits that only within VERDICT_DELAY_S.
     assert len(all_violations) == CHEATER_COUNT and all("between the stored verdict" in text for text in all_violations)
     proposal_time = max(event["time"] for event in case.list_events("step_proposed") if event["step"] == step - 1)
-    verdicts = [event for event in case.list_events("convicted") if event["time"] + VERDICT_DELAY_S < proposal_time]
+    max_time = proposal_time - VERDICT_DELAY_S
+    verdicts = [event for event in case.list_events("convicted") if event["time"] - event["verdict_age_s"] < max_time]
     expected_ids, violations = {event["flagged_id"] for event in verdicts}, findings.list_violations()
     assert len(violations) == len(expected_ids) > 0
     for node_id in expected_ids:

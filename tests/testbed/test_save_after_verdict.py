@@ -5,8 +5,9 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.checker.events import Event
 from swarmpipe.checker.findings import Findings
-from swarmpipe.checker.lab_failures import check_lab_failures
+from swarmpipe.checker.lab_failures import VerdictOrder, check_lab_failures
 from swarmpipe.coordinator.leader import save_delays
 from swarmpipe.referee import convictions
 from swarmpipe.referee.convictions import ConvictionStore
@@ -157,3 +158,25 @@ def test_checker_reports_a_step_between_a_stored_verdict_and_its_flag(tmp_path, 
         assert get_flag_step(case) == step + 1
     (violation,) = list_violations(case)
     assert f"steps [{step + 1}] were saved between the stored verdict" in violation
+
+
+def list_late_verdicts(events):
+    """events has the name, time and fields of each event, besides the saves of steps 1 and 2 at 15 s and 45 s."""
+    saves = [(name, 30.0 * step - 15, {"step": step}) for step in (1, 2) for name in ("step_proposed", "step_saved")]
+    order = VerdictOrder(findings := Findings())
+    for name, time, fields in sorted([*events, *saves], key=lambda item: item[1]):
+        order.follow_event(Event(name, time, 1, subject_id=100, flagged_id=100, outcome="failed", **fields))
+    return findings.list_violations()
+
+
+@pytest.mark.parametrize(("verdict_age_s", "violation_count"), [(9.0, 1), (1.0, 0)])
+def test_checker_counts_from_the_verdict_and_not_from_its_evidence(verdict_age_s, violation_count):
+    events = [("dispute_judged", 10.0, {}), ("convicted", 20.0, {"verdict_age_s": verdict_age_s}), ("flagged", 21, {})]
+    assert len(list_late_verdicts(events)) == violation_count
+
+
+@pytest.mark.parametrize(("entry_count", "violation_count"), [(50, 1), (49, 0)])
+def test_checker_examines_a_verdict_whose_check_follows_an_overturn(entry_count, violation_count):
+    events = [("convicted", 1.0, {}), ("flagged", 2.0, {}), ("overturned", 20.0, {"entry_count": 50})]
+    events += [("convicted", 30.0, {"entry_count": entry_count}), ("flagged", 50.0, {})]
+    assert len(list_late_verdicts(events)) == violation_count

@@ -1,6 +1,8 @@
 """Finds pay and saves that a failure of the lab bought. It reads the lab's events, so it works on a real run."""
 
+import bisect
 import heapq
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
@@ -14,34 +16,38 @@ VERDICT_DELAY_S = 2.0  # A verdict may take this long to reach the leader, inclu
 
 
 class VerdictOrder:
-    """Finds the steps that the leader proposed and saved between a node's first stored verdict and its log entry."""
+    """Finds the steps that the leader proposed and saved between a stored verdict and the flag that follows it."""
 
     def __init__(self, findings: Findings) -> None:
         self._findings = findings
         self._verdict_times: dict[int, float] = {}  # by node id
         self._stored_ids: set[int] = set()  # A referee has reported that the store has their evidence.
         self._logged_ids: set[int] = set()
+        self._overturn_entry_counts: dict[int, int] = {}  # By node id. A verdict with a lower entry_count is void.
         self._proposal_times: dict[int, float] = {}  # by unsaved step
-        self._late_steps: defaultdict[int, list[int]] = defaultdict(list)  # by node id
+        self._saves: list[tuple[float, int]] = []  # the time of each saved step's proposal, and that step
 
     def follow_event(self, event: Event) -> None:
         """A referee can crash before it reports stored evidence. The flag then stems from the node's latest replay."""
         if event.event == "dispute_judged" and event.outcome == "failed":
             self._add_verdict(event.subject_id, event.time)
-        elif event.event == "convicted" and event.flagged_id:
-            self._add_verdict(event.flagged_id, event.time)
-            self._stored_ids.add(event.flagged_id)
+        elif event.event == "convicted" and (node_id := event.flagged_id):
+            if event.entry_count >= self._overturn_entry_counts.get(node_id, 0):
+                self._add_verdict(node_id, event.time - event.verdict_age_s)
+                self._stored_ids.add(node_id)
+        elif event.event == "overturned":
+            self._overturn_entry_counts[event.flagged_id] = event.entry_count
+            self._logged_ids.discard(event.flagged_id)
+            self._stored_ids.discard(event.flagged_id)
         elif event.event == "step_proposed":
             self._proposal_times[event.step] = event.time
         elif event.event == "step_saved" and (proposal_time := self._proposal_times.pop(event.step, None)):
-            for node_id, verdict_time in self._verdict_times.items():
-                if proposal_time > verdict_time + VERDICT_DELAY_S:
-                    self._late_steps[node_id].append(event.step)
+            bisect.insort(self._saves, (proposal_time, event.step))
         elif event.event in ("convicted", "flagged"):
             for node_id in event.node_ids or [event.flagged_id]:
                 self._logged_ids.add(node_id)
-                self._verdict_times.pop(node_id, None)
-                if steps := self._late_steps.pop(node_id, None):
+                max_time = self._verdict_times.pop(node_id, math.inf) + VERDICT_DELAY_S
+                if steps := [step for _, step in self._saves[bisect.bisect(self._saves, (max_time, math.inf)) :]]:
                     self._findings.add_violation(
                         Promise.CREDIT_AND_EXCLUSION,
                         f"steps {steps} were saved between the stored verdict against node {node_id} and its flag",
@@ -50,7 +56,6 @@ class VerdictOrder:
     def _add_verdict(self, node_id: int, time: float) -> None:
         if node_id not in self._stored_ids and node_id not in self._logged_ids:
             self._verdict_times[node_id] = time
-            self._late_steps.pop(node_id, None)
 
 
 def check_lab_failures(directories: Iterable[Path], log: LogRules, findings: Findings) -> None:

@@ -288,17 +288,22 @@ def run_payout(arguments: argparse.Namespace) -> None:
         print(f"Not paid: {credit:,} credits of {account!r}: {reason}.")
 
 
-def _omit_failed_replays(location: "RunLocation", state: "RunState", credits: Iterable[dict[int, int]]) -> None:
-    """Delete from credits each node whose check is disputed, or whose verdict only the store has."""
+def _omit_failed_replays(
+    location: "RunLocation", state: "RunState", credits: Iterable[dict[int, int]], pays_disputed: bool
+) -> None:
+    """Delete from credits each node whose verdict only the store has, and unless pays_disputed each accused node."""
+    from swarmpipe.coordinator.audit.logged_checks import has_failed_replay
     from swarmpipe.operations.saved_steps import read_store
-    from swarmpipe.reports.unverified import has_disputed_check
     from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX, parse_verdict_key
 
     keys = read_store(location, lambda store: store.list_keys(VERDICTS_PREFIX))
     judged_ids = {flag.node_id for flag in map(parse_verdict_key, keys) if flag and state.accepts_flag(flag)}
     for amounts in credits:
         for node_id in list(amounts):
-            if node_id in judged_ids or has_disputed_check(state.ledger.read_balance(node_id)):
+            checks = state.ledger.read_balance(node_id).open_checks.values()
+            if node_id in judged_ids:
+                print(f"Omitted the {amounts.pop(node_id):,} credits of node {node_id}, which a referee has convicted.")
+            elif not pays_disputed and any(map(has_failed_replay, checks)):
                 print(
                     f"Omitted node {node_id}, because a replay of its work has failed. "
                     f"Only --node {node_id} pays its {amounts.pop(node_id):,} credits."
@@ -323,8 +328,8 @@ def run_compensate(arguments: argparse.Namespace) -> None:
             includes_forfeited = node_id == arguments.node or node_id in state.appeals
             if credit := state.sum_compensable_credit(node_id, includes_forfeited):
                 credits.setdefault(includes_forfeited, {})[node_id] = credit
-        if arguments.node is None and any(credits.values()):
-            _omit_failed_replays(location, state, credits.values())
+        if any(credits.values()):
+            _omit_failed_replays(location, state, credits.values(), pays_disputed=arguments.node is not None)
         if not any(credits.values()):
             raise UserError(
                 "these nodes have no credit to compensate; see `swarmpipe ledger unverified`. "

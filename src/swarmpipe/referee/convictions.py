@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -76,8 +77,8 @@ class ConvictionStore:
         state, stage_index = self._state, header.task.stage_index
         weight_steps = tuple((stage_index, step) for step in steps)
         flag = replace(flag, evidence_id=compute_evidence_id(header), weight_steps=weight_steps)
-        _, stored_results = await asyncio.gather(
-            put_verdict(self.store, flag), map_concurrently(self._stages[stage_index].is_step_stored, list(steps))
+        verdict_time, stored_results = await asyncio.gather(
+            self._put_verdict(flag), map_concurrently(self._stages[stage_index].is_step_stored, list(steps))
         )
         # A release that has listed the verdicts before this one may still take an old step.
         is_old = any(step < state.step - state.config.retained_step_count // 2 for step in steps)
@@ -85,7 +86,10 @@ class ConvictionStore:
             await put_evidence_weights(self.store, header, steps)
         await put_evidence(self.store, header, chunks)
         self.pending_flags[flag.node_id] = flag
-        self._events.emit("convicted", flagged_id=flag.node_id, reason=flag.reason, evidence_id=flag.evidence_id)
+        order = {"entry_count": flag.entry_count, "verdict_age_s": time.monotonic() - verdict_time}  # for `check`
+        self._events.emit(
+            "convicted", flagged_id=flag.node_id, reason=flag.reason, evidence_id=flag.evidence_id, **order
+        )
         return flag
 
     async def commit_flag(self, flag: Flag) -> None:
@@ -118,6 +122,11 @@ class ConvictionStore:
                 self.is_loaded = True
                 self._changes.notify()
             await self.scan_requests.wait(SCAN_INTERVAL_S if self.is_loaded else RESEND_INTERVAL_S)
+
+    async def _put_verdict(self, flag: Flag) -> float:
+        """Return the time from which the store has had it."""
+        await put_verdict(self.store, flag)
+        return time.monotonic()
 
     async def _load_verdict(self, key: str) -> None:
         if is_verdict_open(self._state, key):

@@ -44,8 +44,13 @@ def list_unverified_rows(state: RunState) -> list[UnverifiedRow]:
     for node_id in itertools.filterfalse(state.convictions.__contains__, state.ledger.balances):
         balance = state.ledger.read_balance(node_id)
         totals, credit = balance.totals, balance.sum_compensable_credit(includes_forfeited=True)
-        if totals.unverified or credit > totals.held * (not is_unanswered(state, balance)):
+        if (
+            totals.unverified
+            or balance.has_unflagged_verdict
+            or credit > totals.held * (not is_unanswered(state, balance))
+        ):
             reasons = ["held"] * bool(totals.held) + ["disputed"] * has_disputed_check(balance)
+            reasons += ["convicted"] * balance.has_unflagged_verdict
             reasons += [key for key, value in balance.void_credits.items() if value]
             steps = sorted(check.opened.step for check in balance.open_checks.values())
             steps += [notice.step for notice in reversed(balance.notices) if notice.target != "compensated"]

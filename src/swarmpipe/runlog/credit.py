@@ -107,6 +107,7 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     raised_rate_step: int = -2  # The highest AuditRateRaised.last_step.
     unpaid_check_ids: list[bytes] = []  # The latest flag has closed these checks. A pass still pays their auditors.
     last_work_s: float = 0.0  # Ledger.training_s at last_work_step
+    verdict_entry_count: int = -1  # The highest Flag.entry_count in a VerdictsFound.
 
     @property
     def stake(self) -> int:
@@ -115,6 +116,10 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
     @property
     def is_flagged(self) -> bool:
         return self.totals.is_flagged
+
+    @property
+    def has_unflagged_verdict(self) -> bool:
+        return not self.is_flagged and self.verdict_entry_count >= self.overturn_entry_count
 
     @property
     def has_overdue_check(self) -> bool:
@@ -144,6 +149,8 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
         self.resolved_sequence = max(self.resolved_sequence, work.resolved_sequence)
 
     def sum_compensable_credit(self, includes_forfeited: bool) -> int:
+        if self.has_unflagged_verdict:
+            return 0
         held_credit = self.totals.held if self.are_lots_compensable else self.escrow.detached_credit
         return held_credit + self.escrow.unverified_credit + self.escrow.forfeited_credit * includes_forfeited
 
@@ -298,6 +305,10 @@ class Ledger(msgspec.Struct):
         self._index_subject(flag.node_id, balance)
         self._apply_transfers(step, balance, balance.escrow.apply_flag())
 
+    def apply_verdict(self, flag: Flag) -> None:
+        balance = self._open_balance(flag.node_id)
+        balance.verdict_entry_count = max(balance.verdict_entry_count, flag.entry_count)
+
     def apply_overturn(self, step: int, entry_count: int, node_id: int) -> None:
         balance = self._open_balance(node_id)
         balance.totals.is_flagged, balance.overturn_entry_count = False, entry_count
@@ -340,6 +351,10 @@ class Ledger(msgspec.Struct):
     def list_overturned_ids(self, version: int) -> set[int]:
         """Return the nodes whose work of this version can precede their overturned flag."""
         return {node_id for node_id, step in self.overturned_steps.items() if version <= step}
+
+    def precedes_overturn(self, node_id: int, step: int) -> bool:
+        """Return whether what the node did at this saved step can precede its overturned flag."""
+        return step <= self.overturned_steps.get(node_id, step - 1)
 
     def get_credit(self, node_id: int) -> Credit:
         balance = self.get_balance(node_id)

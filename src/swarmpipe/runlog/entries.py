@@ -294,6 +294,12 @@ class NodesConvicted(BaseEntry, frozen=True):
     flags: list[Flag]
 
 
+class VerdictsFound(BaseEntry, frozen=True):
+    """The store has these verdicts, but not their evidence. They flag nobody, but rule out a compensation."""
+
+    flags: list[Flag]
+
+
 class FlagOverturned(BaseEntry, frozen=True):
     node_id: int
     unix_time: float = 0.0
@@ -641,6 +647,7 @@ Entry = (
     | NodesFlagged
     | RoundsRepeated
     | NodesConvicted
+    | VerdictsFound
     | AppealFiled
     | SignupRecorded
     | RefereeAdded

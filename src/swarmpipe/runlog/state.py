@@ -428,6 +428,9 @@ class RunState(msgspec.Struct):
             return "the record belongs to a cancelled rollback"
         if self.depends_on_flagged(record.dependencies):
             return "the round depends on a flagged node"
+        for event in record.audits.checks:
+            if isinstance(event, entries.CheckOpened) and self.ledger.precedes_overturn(event.node_id, event.step):
+                return f"the record opens a check of node {event.node_id} from before its overturned flag"
         if fault := self.stages[record.stage_index].optimizer.find_fault(record.tiles):
             return fault
         if (host_count := self.count_hosts(record.holders)) < MIN_HOLDER_COUNT:

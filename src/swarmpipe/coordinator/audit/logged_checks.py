@@ -440,11 +440,11 @@ def precedes_overturned_flag(state: RunState, node_id: int, task: Task, round_st
 
     A tile or a contribution has no version, so round_step is the earliest saved step at which it can have been signed.
     """
-    if (flag_step := state.ledger.overturned_steps.get(node_id)) is None:
-        return False
-    if isinstance(task, UpdateTask):
-        return task.statement.read(UpdateHeader).version <= flag_step
-    return (task.statement.read(Receipt).version if isinstance(task, ReceiptTask) else round_step) <= flag_step
+    if node_id in state.ledger.overturned_steps and isinstance(task, UpdateTask):
+        round_step = min(round_step, task.statement.read(UpdateHeader).version)
+    elif node_id in state.ledger.overturned_steps and isinstance(task, ReceiptTask):
+        round_step = min(round_step, task.statement.read(Receipt).version)
+    return state.ledger.precedes_overturn(node_id, round_step)
 
 
 def encode_origin(origin: Origin) -> tuple[bytes, bytes, bytes]:
@@ -465,6 +465,13 @@ def decode_origin(opened: CheckOpened, parts: Mapping[bytes, bytes]) -> Origin:
 
 def read_progress(logged: OpenCheck | None) -> Progress:
     return decode(logged.state, Progress) if logged and logged.state else Progress()
+
+
+def has_failed_replay(logged: OpenCheck) -> bool:
+    """Unlike is_disputed, this includes a screen's alarm on a held check, and a dispute that 0.6.0 has logged."""
+    progress = read_progress(logged)
+    is_accused = any(not signed.read(Attestation).witness for signed in progress.attestations)
+    return logged.is_disputed or is_accused or progress.state == "disputed" or bool(progress.screener_id)
 
 
 def compute_timeout_s(stage: StageEnvironment, task: CheckTask) -> float:

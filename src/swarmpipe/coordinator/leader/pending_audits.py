@@ -39,7 +39,7 @@ class PendingAudits:
 
     def handle_entry(self, entry: entries.Entry, now: float) -> None:
         """Supervisors repeat what the log lacks."""
-        if isinstance(entry, entries.StepSaved) or self._state.has_training_ended:
+        if isinstance(entry, entries.StepSaved | entries.FlagOverturned) or self._state.has_training_ended:
             self._min_entry_count, self._messages = self._state.entry_count, {}
         if isinstance(entry, entries.RolesAssigned):  # Senders may be deposed now.
             self._messages = {}

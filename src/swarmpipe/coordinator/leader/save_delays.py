@@ -8,7 +8,7 @@ import contextlib
 import time
 from collections.abc import Callable, Collection
 
-from swarmpipe.runlog.entries import Entry, Flag, NodesFlagged, RunFinished, StepSaved
+from swarmpipe.runlog.entries import Entry, Flag, NodesFlagged, RunFinished, StepSaved, VerdictsFound
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.timeouts import RESEND_INTERVAL_S
@@ -52,6 +52,7 @@ class StoredVerdicts:
         add_flag: Callable[[Flag], None],
         on_read: Callable[[], None],
     ) -> None:
+        self.incomplete_flags: dict[int, Flag] = {}  # By node id. These lack their evidence, and may not be logged.
         self._store = store
         self._state = state
         self._delays = delays
@@ -86,6 +87,16 @@ class StoredVerdicts:
             self._read_request.set()
         return is_delayed or not is_read
 
+    def propose_entry(self) -> VerdictsFound | None:
+        """The log keeps a verdict without evidence, since the store may also lose the verdict."""
+        ledger = self._state.ledger
+        self.incomplete_flags = {
+            node_id: flag
+            for node_id, flag in self.incomplete_flags.items()
+            if self._state.accepts_flag(flag) and not ledger.get_balance(node_id).has_unflagged_verdict
+        }
+        return VerdictsFound(list(self.incomplete_flags.values())) if self.incomplete_flags else None
+
     def list_wait_reasons(self, pending_flag_ids: Collection[int], now: float) -> list[str]:
         node_ids = self._delays.list_awaited_ids(pending_flag_ids, now)
         reasons = [f"the next step waits for a referee to store its evidence against node {item}" for item in node_ids]
@@ -104,6 +115,7 @@ class StoredVerdicts:
             flag = await fetch_verdict(self._store, key)
             if await confirm_file(self._store, get_evidence_name(flag.evidence_id)):
                 return self._add_flag(flag)
+        self.incomplete_flags[flag.node_id] = flag
         checks = self._state.ledger.get_balance(flag.node_id).open_checks.items()
         if any((check_id == flag.check_id or check.is_disputed) and not check.is_held for check_id, check in checks):
             self._delays.add_request(flag.node_id, flag.entry_count, time.monotonic())

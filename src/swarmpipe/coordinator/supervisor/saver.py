@@ -154,6 +154,8 @@ class StageSaver:
             self.round, self._failure, self.cutoff_time = None, "", stage.now
             self._repetition = Repetition(stage, self._members)
             self._withdraw_record()
+        if isinstance(entry, entries.FlagOverturned) and self._record and state.find_record_fault(self._record):
+            self._withdraw_record()  # The round creates another, without the checks that the flag has closed.
         if isinstance(entry, entries.RolesAssigned):
             self._record_send_time = 0.0
         if state.pause_entry_count == state.entry_count:

@@ -34,6 +34,9 @@ def reduce_checks(state: RunState, entry: entries.Entry, records: Sequence[Stage
             for flag in entry.flags:
                 state.convictions[flag.node_id] = flag
                 _update_suspension(state, flag.node_id, is_convicted=True)
+        case entries.VerdictsFound():
+            for flag in entry.flags:
+                state.ledger.apply_verdict(flag)
         case entries.FlagOverturned():
             _set_flag(state, entry.node_id, None)
             _answer_appeal(state, entry.node_id, OVERTURN_ANSWER)

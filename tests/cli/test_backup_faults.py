@@ -16,6 +16,7 @@ from swarmpipe.model.layout import create_layout
 from swarmpipe.operations import backup, store_copy
 from swarmpipe.operations.runs import locate_run
 from swarmpipe.protocol.encoding import encode
+from swarmpipe.replication.stored_steps import StepFile, get_stage_prefix
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.lab_directories import LabDirectory
 from swarmpipe.runlog.lab_records import put_lab_record
@@ -23,8 +24,8 @@ from swarmpipe.runlog.stored_log import put_entry
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.store import blobs, s3
 from swarmpipe.store.majority import MajorityStore
-from swarmpipe.store.releases import ReleaseIndex, get_build_key, get_index_key
-from swarmpipe.verification.evidence_keys import get_evidence_name
+from swarmpipe.store.releases import ReleaseIndex, get_build_key, get_index_key, put_index
+from swarmpipe.verification.evidence_keys import get_evidence_name, get_weights_name
 from tests.cli.commands import capture_command, get_error, run_command
 from tests.cli.stored_lab import StoredLab, read_state, use_store
 
@@ -280,6 +281,35 @@ def test_backup_names_the_absent_builds_of_the_latest_release(lab):
         use_store(lab.coordinators[0], lambda store, serial=serial, data=data: store.put(get_index_key(serial), data))
     use_store(lab.coordinators[0], lambda store: blobs.put_file(store, get_build_key("present"), iter([b"build"])))
     assert re.findall(r"has the file (\S+)\.", lab.back_up()) == [get_build_key("absent")]
+
+
+def test_backup_names_an_absent_release_index_unless_it_has_a_copy(lab):
+    def publish_release(serial):
+        use_store(lab.coordinators[0], lambda store: put_index(store, ReleaseIndex(serial, "1.0", {}, [])))
+
+    publish_release(1)
+    assert "Warning" not in lab.back_up()
+    publish_release(2)
+    for serial in (1, 2):
+        use_store(lab.coordinators[0], lambda store, serial=serial: store.delete(get_index_key(serial)))
+    assert re.findall(r"has the object (\S+)\.", lab.back_up()) == [get_index_key(2)]
+
+
+@pytest.mark.parametrize("weights_source", ["retained step", "own file", "none"])
+def test_backup_names_the_absent_weights_of_evidence(lab, weights_source):
+    lab.save_work()
+    flag = entries.Flag(100, "forward mismatch", bytes(32), weight_steps=((1, 1), (0, 0)))
+    lab.append_entry(entries.NodesFlagged([flag], 0.0))
+    lab.write_stores()
+    names = [get_evidence_name(flag.evidence_id), get_weights_name(flag.evidence_id)]
+    for name in names[: 1 + (weights_source == "own file")]:
+        use_store(lab.coordinators[0], lambda store, name=name: blobs.put_file(store, name, iter([b"data"])))
+    if weights_source != "retained step":
+        lab.append_entry(entries.ObjectsReleased([[(1, lab.state.step)]] * 2, []))
+        for key in use_store(lab.coordinators[0], lambda store: store.list_keys(get_stage_prefix(0))):
+            if StepFile.parse_name(blobs.get_file_name(key)).step == 0:
+                use_store(lab.coordinators[0], lambda store, key=key: store.delete(key))
+    assert re.findall(r"Warning: .* has (.*)\.", lab.back_up()) == [f"the file {names[1]}"] * (weights_source == "none")
 
 
 def test_backup_with_a_damaged_record_of_an_earlier_restore_is_restored(lab, monkeypatch):

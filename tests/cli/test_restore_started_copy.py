@@ -1,9 +1,11 @@
 """A coordinator that runs on a copy of its directory does not prove that copy to be the lab's current store."""
 
+import json
 import shutil
 
 import pytest
 
+from swarmpipe.runlog.lab_directories import DESCRIPTION_FILE_NAME
 from swarmpipe.store.original import is_original
 from tests.cli.commands import get_error, run_command
 from tests.cli.deployment import Deployment
@@ -11,7 +13,16 @@ from tests.cli.deployment import Deployment
 pytestmark = pytest.mark.swarm
 
 
-def test_started_copy_is_the_current_store_only_after_a_new_step(tmp_path, dataset):
+def remove_marks(directory):
+    """Leave the directory as release 0.6.0 would have."""
+    for path in directory.glob("store/original*"):
+        path.unlink()
+    fields = json.loads((path := directory / DESCRIPTION_FILE_NAME).read_text())
+    path.write_text(json.dumps({name: value for name, value in fields.items() if name != "marks_originals"}))
+
+
+@pytest.mark.parametrize("is_marked", [True, False])
+def test_started_copy_is_the_current_store_only_after_a_new_step(tmp_path, dataset, is_marked):
     with Deployment(tmp_path, dataset) as deployment:
         store_path, names = deployment.lab / "coordinator-0/store", ("coordinator-0", "referee")
         deployment.start_lab(*names)
@@ -19,6 +30,8 @@ def test_started_copy_is_the_current_store_only_after_a_new_step(tmp_path, datas
         for name in names:
             deployment.stop_process(name)
         shutil.copytree(deployment.lab.rename(tmp_path / "lost"), deployment.lab)
+        if not is_marked:
+            remove_marks(store_path.parent)
 
         deployment.start_lab(*names)
         deployment.create_invite("ada")

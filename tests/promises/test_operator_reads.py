@@ -28,6 +28,7 @@ def create_coordinator(state, catch_up, handlers):
         index=0,
         is_leader=True,
         get_release_fault=str,
+        get_state_fault=str,
         on_start=[],
         on_listen=[],
         stage_statuses={},

@@ -2,10 +2,12 @@
 
 import asyncio
 import shutil
+from unittest import mock
 
 import msgspec
 import pytest
 
+from swarmpipe.coordinator.leader.state_service import StateService
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import history_copy, ledger_index, replica, state_loading, state_writing
@@ -15,6 +17,8 @@ from swarmpipe.runlog.state_format import STATE_MANIFEST_PREFIX, STATE_PREFIX, f
 from swarmpipe.runlog.state_loading import load_stored_state
 from swarmpipe.runlog.state_writing import STATE_INTERVAL_STEPS, is_state_due
 from swarmpipe.runlog.stored_log import fetch_entries, get_record_key
+from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.runtime.tasks import Notifier
 from swarmpipe.storage.archive import Archive, DamagedArchiveError
 from tests.dashboard.synthetic_run import SyntheticRun
 from tests.runlog.stored_history import StoredHistory, assert_equal_states, read_index, read_ledger
@@ -208,6 +212,57 @@ async def test_next_state_replaces_a_chunk_that_the_store_has_lost(tmp_path, sma
     entry = await log.store_state()
     manifest = await fetch_state_manifest(log.store, entry.entry_count, entry.digest)
     assert log.store.objects.keys() >= set(manifest.list_keys())
+
+
+@run_async
+async def test_next_state_shares_no_damaged_chunk(tmp_path, small_chunks):
+    log = await create_history(tmp_path)
+    entry = log.state.stored_states[-1][1]
+    history = (await fetch_state_manifest(log.store, entry.entry_count, entry.digest)).history
+    keys = {chunk.keys[0] for chunk in history if chunk.is_full}
+    log.store.objects |= {key: log.store.objects[key] + b"\0" for key in keys}
+    entry = await log.store_state()
+    manifest = await fetch_state_manifest(log.store, entry.entry_count, entry.digest)
+    assert keys and keys.isdisjoint(manifest.list_keys())
+
+
+@run_async
+async def test_failing_write_of_the_state_leaves_no_parts_and_is_an_alert(tmp_path, small_chunks, monkeypatch):
+    log, events, changes = await create_history(tmp_path), mock.Mock(), Notifier()
+    keys, put_object = await log.store.list_keys(STATE_PREFIX), log.store.put
+
+    async def refuse_manifest(key, data):
+        if key.startswith(STATE_MANIFEST_PREFIX):
+            raise UnavailableError("QuotaExceeded")
+        await put_object(key, data)
+
+    async def save_snapshot():
+        Replay(log.archive).save_snapshot()
+
+    async def append_entry(propose):
+        log.append_entry(entry := propose()[0])
+        return entry
+
+    async def save_step():
+        event_count = events.emit.call_count
+        log.save_steps(1)
+        changes.notify()
+        await wait_until(lambda: events.emit.call_count > event_count)
+
+    monkeypatch.setattr(state_writing, "STATE_INTERVAL_STEPS", 1)
+    log.store.put, leader = refuse_manifest, mock.Mock(archive=log.archive, save_snapshot=save_snapshot)
+    service = StateService(log.store, leader, log.state, append_entry, events)
+    task = asyncio.create_task(service.run(lambda: True, changes))
+    for expected_fault in ("", "", "QuotaExceeded"):
+        await save_step()
+        assert await log.store.list_keys(STATE_PREFIX) == keys and service.get_fault() == expected_fault
+    run = SyntheticRun(tmp_path / "status", stage_count=2, replica_count=8)
+    run.observed = {"state_fault": service.get_fault()}
+    assert [alert.detail for alert in run.get_status().alerts if alert.kind == "store"] == ["QuotaExceeded"]
+    log.store.put = put_object
+    await save_step()
+    assert not service.get_fault() and log.state.stored_states[-1][0] == log.state.step
+    task.cancel()
 
 
 @run_async

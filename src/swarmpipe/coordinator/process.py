@@ -131,6 +131,9 @@ class Coordinator:
     def get_release_fault(self) -> str:
         return self._leader_service.retention.fault if self._leader_service else ""
 
+    def get_state_fault(self) -> str:
+        return self._leader_service.states.get_fault() if self._leader_service else ""
+
     def get_pause_reasons(self) -> list[str]:
         if reason := self.log.store_error or self.log.find_missing_witness():
             return [reason]

@@ -57,6 +57,10 @@ RELEASE_ACTION = (
     "Give the store space, or its key the right to delete. If an object is lost, `swarmpipe check` says what needs it, "
     "and `swarmpipe admin restore` can replace it from a backup. The leader retries by itself."
 )
+STATE_ACTION = (
+    "Give the store space, or its key the right to write. The leader retries after each step. Training continues, but "
+    "a restore and each new process replay every step since the last stored state."
+)
 RECORD_ACTION = (
     "Keep the earlier backups. `swarmpipe admin restore` with one as its source replaces the record. Training and "
     "payouts continue, but `swarmpipe check` and a new backup need it."
@@ -96,6 +100,9 @@ def list_alerts(
     if observations.release_fault:
         summary = "The leader cannot delete all old steps and evidence from the store"
         alerts.append(Alert("store", summary, RELEASE_ACTION, detail=observations.release_fault))
+    if observations.state_fault:
+        summary = "The leader cannot put the run's state in the store"
+        alerts.append(Alert("store", summary, STATE_ACTION, detail=observations.state_fault))
     if observations.record_loss:
         summary = "The store has lost the record of an earlier step"
         alerts.append(Alert("store", summary, RECORD_ACTION, detail=observations.record_loss))

@@ -31,6 +31,7 @@ class Observations:
     disks: Sequence[DiskRow] = ()
     store_faults: Mapping[int, str] = field(default_factory=dict)  # of each coordinator's directory, by index
     release_fault: str = ""  # why the leader cannot delete what the store no longer needs
+    state_fault: str = ""  # why the leader cannot put the run's state in the store
     record_loss: str = ""  # why this coordinator cannot copy a stage record before its stored state from the store
     failed_etcd_endpoints: Sequence[str] = ()
     unlinked_indices: Sequence[int] = ()  # of the live coordinators that this one cannot reach directly

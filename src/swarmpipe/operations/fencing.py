@@ -60,7 +60,8 @@ async def claim_store(coordinator: Coordinator) -> None:
         with contextlib.suppress(UnavailableError, OSError):
             if lab.description.store:
                 return await put_lab_record(coordinator.store, lab)
-            is_idle_copy = coordinator.state.step <= max(first_step, 0) and is_copy(store_path)
+            may_be_copy = is_copy(store_path) or not lab.description.marks_originals
+            is_idle_copy = may_be_copy and coordinator.state.step <= max(first_step, 0)
             if not (is_idle_copy or coordinator.log.find_missing_witness()):
                 return await asyncio.to_thread(mark_original, store_path)
         await asyncio.sleep(CLAIM_RETRY_DELAY_S)

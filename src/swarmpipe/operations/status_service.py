@@ -26,7 +26,7 @@ from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.runtime.tasks import TaskSet
 from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.storage.etcd_client import EtcdClient
-from swarmpipe.store.messages import GetReleaseFault, GetStoreFault
+from swarmpipe.store.messages import GetReleaseFault, GetStateFault, GetStoreFault
 from swarmpipe.transport.endpoint import Connection
 
 POLL_INTERVAL_S = 2.0
@@ -49,7 +49,7 @@ class StatusService:
         self._task_counts: dict[Contact, int] = {}  # of the referees that answer
         self._disks: dict[str, DiskRow] = {}
         self._store_faults: dict[int, str] = {}  # by coordinator index
-        self._release_fault = ""
+        self._release_fault = self._state_fault = ""
         self._failure_scores: Counter[str | int] = Counter()  # by etcd endpoint, and by unlinked coordinator
 
     async def run(self) -> None:
@@ -167,11 +167,12 @@ class StatusService:
         coordinator = self._coordinator
         contacts, index = coordinator.lab.description.coordinators, coordinator.state.leader_index
         if index == coordinator.index:
-            self._release_fault = coordinator.get_release_fault()
+            self._release_fault, self._state_fault = coordinator.get_release_fault(), coordinator.get_state_fault()
         elif index in range(len(contacts)):
             with contextlib.suppress(UnavailableError):  # which another alert reports
-                request = GetReleaseFault()
-                self._release_fault = await coordinator.endpoint.call(contacts[index], request, str, POLL_INTERVAL_S)
+                leader, endpoint = contacts[index], coordinator.endpoint
+                self._release_fault = await endpoint.call(leader, GetReleaseFault(), str, POLL_INTERVAL_S)
+                self._state_fault = await endpoint.call(leader, GetStateFault(), str, POLL_INTERVAL_S)
 
     def list_silent_referees(self) -> list[Contact]:
         return [contact for contact in self._referee_times if contact not in self._task_counts]
@@ -207,6 +208,7 @@ class StatusService:
             disks=[disk for _, disk in sorted(self._disks.items())],
             store_faults={index: fault for index, fault in sorted(self._store_faults.items()) if fault},
             release_fault=self._release_fault,
+            state_fault=self._state_fault,
             record_loss=coordinator.replica.archive.pending_loss,
             failed_etcd_endpoints=[key for key in failed if isinstance(key, str)],
             unlinked_indices=[key for key in failed if isinstance(key, int)],

@@ -26,8 +26,8 @@ from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import LostObjectError, Store, require_object
 from swarmpipe.store.blobs import get_file_name, is_first_part, select_whole_files
 from swarmpipe.store.messages import PAGE_KEY_COUNT
-from swarmpipe.store.releases import fetch_latest_index, get_build_key
-from swarmpipe.verification.evidence_keys import get_evidence_name
+from swarmpipe.store.releases import fetch_latest_index, get_build_key, list_absent_index_keys
+from swarmpipe.verification.evidence_keys import get_evidence_name, get_weights_name
 
 
 class TrackedStore:
@@ -96,7 +96,8 @@ async def verify_store(
         return Verification(f"its log needs {len(lost_keys)} lost objects: {verifier.errors[lost_keys[0]]}")
     other_keys = await _list_keys_outside(store, (*UNCOPIED_PREFIXES, RECORD_PREFIX))
     await verifier.repair_objects([*damaged_keys, *select_keys(other_keys)])
-    result = Verification()
+    result, flags = Verification(), list_kept_flags(state)
+    flags = [flag for flag in flags if get_evidence_name(flag.evidence_id) in evidence_names]
     for stage_index in range(len(state.stages)) if saved_steps else ():
         try:
             await verifier.repair_step(state, stage_index)
@@ -105,15 +106,19 @@ async def verify_store(
             causes = [cause for key, cause in sorted(verifier.errors.items()) if key.startswith(prefix)]
             return Verification("; ".join([str(error), *causes[-1:]]))
         retained_steps = {step for step in saved_steps if is_step_retained(state, stage_index, step)}
-        if steps := retained_steps - await list_stored_steps(store, archive, stage_index, state.step):
+        stored_steps = await list_stored_steps(store, archive, stage_index, state.step)
+        if steps := retained_steps - stored_steps:
             result.losses.append(f"stage {stage_index} of the retained steps {_format_ranges(steps)}")
+        for flag in flags:  # Evidence needs a file of its own for the weights that the store cannot rebuild.
+            if any(index == stage_index and step not in stored_steps for index, step in flag.weight_steps):
+                evidence_names.add(get_weights_name(flag.evidence_id))
     file_keys = [key for key in other_keys if not key.startswith(STEPS_PREFIX) and key not in store.lost_keys]
     listed_names = set(map(get_file_name, filter(is_first_part, file_keys)))
     names = listed_names.difference(await select_whole_files(store, file_keys))
     result.losses += [f"a part of the file {name}" for name in sorted(names)]
     absent_names = (evidence_names | await _list_build_names(store)) - listed_names
     result.losses += [f"the file {name}" for name in sorted(absent_names)]
-    result.losses += [f"the object {key}" for key in sorted(store.lost_keys)]
+    result.losses += [f"the object {key}" for key in sorted({*store.lost_keys, *await list_absent_index_keys(store)})]
     return result
 
 

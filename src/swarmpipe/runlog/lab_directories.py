@@ -58,6 +58,7 @@ class RunDescription(msgspec.Struct, frozen=True, kw_only=True):
     first_key_generation: int = 0  # of the keys that this lab started with; no former lab has retired it
     settings: LabSettings = msgspec.field(default_factory=LabSettings)  # until the log has some
     former_coordinators: list[Contact] = []  # of the labs that the restore of this one could not fence
+    marks_originals: bool = False  # Its coordinators have always marked their stores, so an unmarked one is no copy.
 
     @property
     def referees(self) -> list[Contact]:
@@ -173,6 +174,7 @@ def create_lab_directories(
         store=store,
         settings=settings or LabSettings(),
         former_coordinators=list(former_coordinators),
+        marks_originals=True,
     )
     authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor, generation)
     run_secret = secrets.token_bytes(32)

@@ -17,6 +17,7 @@ from swarmpipe.runlog.state_format import (
     HistoryChunk,
     Row,
     StateManifest,
+    fetch_parts,
     fetch_state_manifest,
     get_state_key,
     parse_state_key,
@@ -74,6 +75,13 @@ async def delete_replaced_states(store: Store, state: RunState) -> None:
     await map_concurrently(store.delete, [key for key in counts if counts[key] in old_counts and key not in kept_keys])
 
 
+async def delete_unlogged_states(store: Store, state: RunState, max_entry_count: int) -> None:
+    """Delete what failed calls of put_state have left. Another leader's state has more than max_entry_count entries."""
+    keys = await store.list_keys(STATE_PREFIX)
+    counts = range(max((entry.entry_count for _, entry in state.stored_states), default=0) + 1, max_entry_count + 1)
+    await map_concurrently(store.delete, [key for key in keys if (item := parse_state_key(key)) and item[0] in counts])
+
+
 async def _fetch_manifests(store: Store, entries: list[StateStored]) -> list[StateManifest]:
     """Omit the lost ones."""
     manifests = []
@@ -95,13 +103,13 @@ def _encode_tables(snapshot: Snapshot) -> Iterator[bytes]:
 
 
 async def _put_history(store: Store, archive: Archive, state: RunState) -> list[HistoryChunk]:
-    """Return the chunks before state. Each kind shares the previous manifest's, up to the first that store lacks."""
+    """Return the chunks before state. Each kind shares the previous manifest's, up to the first lost one."""
     manifests = await _fetch_manifests(store, [entry for _, entry in state.stored_states])
-    stored_keys, stop, history = set(await store.list_keys(STATE_PREFIX)), state.entry_count, []
+    stop, history = state.entry_count, []
     for kind in (ENTRIES_KIND, *INDEX_KINDS):
         start = 0
         for chunk in [item for manifest in manifests[-1:] for item in manifest.history if item.kind == kind]:
-            if not (chunk.is_full and stored_keys.issuperset(chunk.keys)):
+            if not (chunk.is_full and await _is_intact(store, chunk)):
                 break
             history.append(chunk)
             start = chunk.stop
@@ -110,6 +118,12 @@ async def _put_history(store: Store, archive: Archive, state: RunState) -> list[
             keys, start = await put_parts(store, stop, data := encode(rows)), rows[-1][0] + 1
             history.append(HistoryChunk(kind, rows[0][0], start, keys, is_full=len(data) > CHUNK_BYTES))
     return history
+
+
+async def _is_intact(store: Store, chunk: HistoryChunk) -> bool:
+    with contextlib.suppress(LostObjectError):
+        return bool(await fetch_parts(store, chunk.keys))
+    return False
 
 
 def _read_rows(archive: Archive, kind: str, start: int, stop: int) -> list[Row]:

@@ -87,6 +87,10 @@ class GetReleaseFault(Message, frozen=True):
     """To the leader. Reply: why it cannot delete what the store no longer needs, or ""."""
 
 
+class GetStateFault(Message, frozen=True):
+    """To the leader. Reply: why it cannot put the run's state in the store, or ""."""
+
+
 class GetStoreFault(Message, frozen=True):
     """Reply: why that node does not hold a full copy, or ""."""
 

@@ -4,12 +4,13 @@ import re
 
 import msgspec
 
-from swarmpipe.protocol.encoding import decode
+from swarmpipe.protocol.encoding import decode, encode
 from swarmpipe.runtime.errors import UnavailableError
 from swarmpipe.store.base import Store
 
 RELEASES_PREFIX = "releases/"
 INDEX_PREFIX = f"{RELEASES_PREFIX}indices/"
+_MARKER_PREFIX = "published/"  # It precedes INDEX_PREFIX, so a listing that has a marker has its index.
 _INDEX_KEY_PATTERN = re.compile(rf"{INDEX_PREFIX}\d{{16}}")
 
 
@@ -28,6 +29,17 @@ def get_index_key(serial: int) -> str:
 
 def get_build_key(name: str) -> str:
     return f"{RELEASES_PREFIX}builds/{name}"
+
+
+async def put_index(store: Store, index: ReleaseIndex) -> None:
+    """The marker shows that the index must exist, since the log names no release."""
+    await store.put(key := get_index_key(index.serial), encode(index))
+    await store.put(key.replace(INDEX_PREFIX, _MARKER_PREFIX), b"")
+
+
+async def list_absent_index_keys(store: Store) -> list[str]:
+    keys = {key.replace(_MARKER_PREFIX, INDEX_PREFIX) for key in await store.list_keys(_MARKER_PREFIX)}
+    return sorted(filter(_INDEX_KEY_PATTERN.fullmatch, keys.difference(await list_index_keys(store))))
 
 
 async def list_index_keys(store: Store, start_after: str = "") -> list[str]:

@@ -51,7 +51,7 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
 from swarmpipe.runtime.tasks import Notifier, TaskSet, complete_despite_cancellation
 from swarmpipe.store.base import Store
-from swarmpipe.store.messages import GetReleaseFault
+from swarmpipe.store.messages import GetReleaseFault, GetStateFault
 from swarmpipe.transport.endpoint import Connection, Endpoint
 
 POLL_INTERVAL_S = 0.1
@@ -101,10 +101,9 @@ class LeaderService:
         self.retention = RetentionService(
             store, log.replica.archive, state, lambda propose: self._append(lambda _: propose()), events
         )
-        self._states = StateService(
-            store, log.replica, state, lambda propose: self._append(lambda _: propose()), events
-        )
+        self.states = StateService(store, log.replica, state, lambda propose: self._append(lambda _: propose()), events)
         endpoint.register(GetReleaseFault, lambda *_: self.retention.fault, ["coordinator"])
+        endpoint.register(GetStateFault, lambda *_: self.states.get_fault(), ["coordinator"])
         endpoint.register(
             StagePrepared, lambda c, message: self.handle_prepared(c.peer.node_id, message), ["coordinator"]
         )
@@ -123,7 +122,7 @@ class LeaderService:
         tasks.spawn_service(self._append_proposals())
         tasks.spawn_service(self._verdicts.run())
         tasks.spawn_service(self.retention.run(lambda: self.leader is not None, self._changes))
-        tasks.spawn_service(self._states.run(lambda: self.leader is not None, self._changes))
+        tasks.spawn_service(self.states.run(lambda: self.leader is not None, self._changes))
         await tasks.run()
 
     def list_wait_reasons(self) -> list[str]:

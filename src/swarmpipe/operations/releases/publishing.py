@@ -11,12 +11,11 @@ from tuf.api.metadata import Metadata, Targets
 from tuf.ngclient import FetcherInterface, Updater
 
 from swarmpipe.operations.releases.signing import list_root_paths
-from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.releases import TERMS_FIELD, ReleaseTerms, parse_version
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.store.base import MAX_OBJECT_BYTES, Store
 from swarmpipe.store.blobs import put_file
-from swarmpipe.store.releases import ReleaseIndex, fetch_index, get_build_key, get_index_key, list_index_keys
+from swarmpipe.store.releases import ReleaseIndex, fetch_index, get_build_key, list_index_keys, put_index
 
 
 class _DirectoryFetcher(FetcherInterface):
@@ -88,4 +87,4 @@ async def publish_release(store: Store, directory: Path, index: ReleaseIndex, is
     for name in index.build_names:
         with (directory / name).open("rb") as file:
             await put_file(store, get_build_key(name), iter(functools.partial(file.read, MAX_OBJECT_BYTES), b""))
-    await store.put(get_index_key(index.serial), encode(index))
+    await put_index(store, index)

@@ -17,7 +17,7 @@ A restore is lossless, and reports a fence, only if one store passes both tests.
 | Question | Options | Choice |
 |---|---|---|
 | Whether a stopped directory is the store | Always; never; if its log has an entry after the restore's; if its files are those that a coordinator has used | The files. A copy has the same content by definition, so content recognizes only a leftover that never ran. "Never" is the only complete rule, but gives a new run id to every stopped lab on one machine |
-| A directory of 0.6.0, which has no such record | Trust it; doubt it | Doubt it. One start of the coordinators supplies the proof, and a wrong trust pays twice |
+| A directory of 0.6.0, which has no such record | Trust it; doubt it | Doubt it, until the lab has saved a step on it. A start alone also succeeds on an old copy |
 | A marker without a lab | An interrupted restore; a later lab | A later lab, unless the current store has that restore's start and no `Successor`, or its abandonment |
 | The order of the `Successor` and the rename | Either | The `Successor` first. The other order can leave a lab of which no store knows. The staging directory proves that a killed restore published nothing |
 | Two restores at once | A lock; a conditional write; write, then list | Write, then list. A majority of directories has no conditional write, and a lock would outlive a killed command |

@@ -17,7 +17,7 @@ Five things grow with the run. These are the projected sizes for `20b` after 65,
 
 ## The rule
 
-Every 128 steps, the leader puts its snapshot in the store with the entries and the index before it, and appends `StateStored` with the hash of the manifest. Entries and index rows go in chunks of 4 MB, which later states share.
+Every 128 steps, the leader puts its snapshot in the store with the entries and the index before it, and appends `StateStored` with the hash of the manifest. Entries and index rows go in chunks of 4 MB, which later states share once they have read them back.
 
 `runlog/state_loading.py` decides for every reader. It uses a state only if all of these hold, and otherwise tries the previous one, and finally entry 0:
 

@@ -12,4 +12,7 @@
 
 **Test.** `tests/cli/test_restore_started_copy.py`.
 
-**What remains.** A copy from before the first start of this release has no identity file, so a start with a referee or peers of the same age still makes it original. So does a step that only new workers have trained.
+**The second half.** A copy of a lab of 0.6.0 has no identity file, so a start with a referee or peers of the same age made it original. A lab's description now says whether its coordinators have always written that file, and the directories of any other lab also wait for a step.
+The cost is that a paused or finished run of 0.6.0 keeps all its entries in a restore, but gets a new id. The test is the case without marks.
+
+**What remains.** A step that only new workers have trained makes a copy original. So does the first start of a leftover output of a restore, which equals a lab that never ran. Both belong to K2, and neither pays twice, since every restore asks for the last payout.

@@ -128,7 +128,7 @@ Moving traces to the host would cost 0.5 GB of transfers a hop, about half the t
 | Everything twice | Nearly every single fault | Half of the card's rate, and twice the energy | |
 | Checksums inside the integer product | Single faults in about half of the time, and in stored weights | About 3% (projected) | Next, once a GPU can test it |
 
-A rare fault hits a sample before an audited update with a probability of 5 in 7 at an audit rate of 2%, and of 1 in 4 with the first sample of 0.6% (computed). On probation, where most updates are audited, it usually does not. This is a known issue.
+A rare fault hits a sample before an audited update with a probability of 5 in 7 at an audit rate of 2%, and of 1 in 4 with the first sample of 0.6% (computed). On probation, where most updates are audited, it usually does not. [Every kernel now runs twice](bugs/0.6-K25-one-wrong-bit-convicts-the-owner.md).
 
 In 24 simulated swarms with random faults and cheaters, 30% of the workers used emulated cards, and nine of those turned faulty. No rule was violated.
 A review of the volunteer's life cycle found that a suspension kept the whole card, since the process outlasts its worker. A pause and a worker's end now free it.

@@ -15,6 +15,7 @@ struct Arguments {
 typedef uint16_t u16;
 typedef uint32_t u32, b32;
 typedef uint64_t u64, b64;
+typedef int16_t s16;
 typedef int32_t s32;
 typedef int64_t s64;
 typedef float f32;

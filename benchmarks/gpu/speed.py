@@ -9,7 +9,6 @@ other kernel at the rate of a copy. A hop's own transfers to and from the host a
 
 import argparse
 import json
-import math
 import statistics
 import time
 from collections import Counter
@@ -64,8 +63,6 @@ def count_bytes(device, run_hop):
     def count_launch(name, grid, arguments, shared_bytes):
         arrays = set(ARRAY_FORMAT.iter_unpack(arguments[: 6 * ARRAY_FORMAT.size]))
         byte_count = sum(rows * columns * size for _, rows, columns, _, _, size in arrays)
-        if name == "quantize_operand":  # Its other two arrays extend beyond the part that it writes.
-            byte_count = 5 * math.prod(ARRAY_FORMAT.unpack_from(arguments)[1:3])
         byte_counts[name] += 0 if name.startswith(PRODUCT_KERNELS) else byte_count
         launch_kernel(name, grid, arguments, shared_bytes)
 

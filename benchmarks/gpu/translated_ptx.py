@@ -48,7 +48,7 @@ class KernelTranslator:
         self._shared_limit = shared_bytes or "shared_byte_count"
 
     def translate_kernel(self):
-        registers = set(re.findall(r"%((?:rd|fd|r|f|p)\d+|temp)\b", self._body))
+        registers = set(re.findall(r"%((?:rd|fd|rs|r|f|p)\d+|temp)\b", self._body))
         lines = [f"{'u64' if name[1] == 'd' else 'u32'} register_{name};" for name in registers]
         for line in map(str.strip, re.split(r"[;\n]", self._body)):
             if line.endswith(":"):

@@ -15,6 +15,19 @@ from swarmpipe.runtime.buffer_pool import POOL
 # Array and Arguments of native/gpu/device.h
 ARRAY_FORMAT, ARGUMENTS_FORMAT, NUMBER_COUNT = struct.Struct("Q5i4x"), struct.Struct("192s7if"), 7
 NO_ARRAY = bytes(ARRAY_FORMAT.size)
+THREAD_BYTES = 16  # as in native/gpu/layers.h
+OUTPUT_INDICES: dict[str, tuple[int, ...]] = {  # of the arrays that a kernel writes, by its name without _16 or _32
+    **dict.fromkeys(["add_rows", "compute_scores", "copy_values", "gather_rows", "rotate_heads", "unpack_trace"], (0,)),
+    **dict.fromkeys(["pack_trace", "sum_words"], (1,)),
+    **dict.fromkeys(["combine_rows", "distribute_rows", "multiply", "multiply_by_transpose"], (2,)),
+    **dict.fromkeys(["compute_mean_products", "differentiate_norm", "multiply_transpose", "normalize"], (2,)),
+    **dict.fromkeys(["sum_gain_gradients", "sum_row_products"], (2,)),
+    **dict.fromkeys(["multiply_groups", "multiply_integers"], (4,)),
+    "apply_gate": (0, 1),
+    "apply_softmax": (1, 3),
+    "compute_cross_entropy": (0, 2),
+    "quantize_operand": (1, 2),
+}
 
 
 def divide_up(count: int, size: int) -> int:
@@ -147,10 +160,26 @@ def run_kernel(
     scalar: float = 0.0,
     shared_bytes: int = 0,
 ) -> None:
-    if 0 not in grid:
-        descriptors = b"".join([NO_ARRAY if array is None else array.pack_descriptor() for array in arrays])
-        arguments = ARGUMENTS_FORMAT.pack(descriptors, *numbers, *(0,) * (NUMBER_COUNT - len(numbers)), scalar)
-        device.launch_kernel(name, grid, arguments, shared_bytes)
+    """Run the kernel twice, first on copies of its outputs. Device.has_mismatch reports any difference later."""
+    if 0 in grid:
+        return
+    indices = OUTPUT_INDICES[name.removesuffix("_16").removesuffix("_32")]
+    descriptors = [NO_ARRAY if array is None else array.pack_descriptor() for array in arrays]
+    outputs = {index: array for index, array in enumerate(arrays) if index in indices and array is not None}
+    copies = {index: allocate_array(device, array.shape, array.dtype) for index, array in outputs.items()}
+    copy_descriptors = [copies[i].pack_descriptor() if i in copies else item for i, item in enumerate(descriptors)]
+    flag_descriptor = ARRAY_FORMAT.pack(device.mismatch_address, 1, 1, 0, 1, 4)
+
+    def map_bytes(kernel_name: str) -> None:
+        for index, copy in copies.items():
+            byte_grid = _get_grid(copy.shape, THREAD_BYTES // copy.dtype.itemsize)
+            arguments = _pack_arguments([copy_descriptors[index], descriptors[index], flag_descriptor])
+            device.launch_kernel(kernel_name, byte_grid, arguments, 0)
+
+    map_bytes("copy_bytes")  # A kernel may add to its output, or write only a part of it.
+    for items in (copy_descriptors, descriptors):
+        device.launch_kernel(name, grid, _pack_arguments(items, numbers, scalar), shared_bytes)
+    map_bytes("compare_bytes")
 
 
 def map_columns(
@@ -162,8 +191,15 @@ def map_columns(
     scalar: float = 0.0,
 ) -> None:
     """Run a kernel with one thread for every 4 columns of every row of shape."""
-    thread_count = math.prod(shape[:-1]) * divide_up(shape[-1], 4)
-    run_kernel(device, name, (divide_up(thread_count, THREAD_COUNT), 1, 1), arrays, numbers, scalar)
+    run_kernel(device, name, _get_grid(shape, 4), arrays, numbers, scalar)
+
+
+def _get_grid(shape: Sequence[int], thread_column_count: int) -> Grid:
+    return divide_up(math.prod(shape[:-1]) * divide_up(shape[-1], thread_column_count), THREAD_COUNT), 1, 1
+
+
+def _pack_arguments(descriptors: Sequence[bytes], numbers: Sequence[int] = (), scalar: float = 0.0) -> bytes:
+    return ARGUMENTS_FORMAT.pack(b"".join(descriptors), *numbers, *(0,) * (NUMBER_COUNT - len(numbers)), scalar)
 
 
 def _get_strides(shape: Sequence[int]) -> list[int]:

@@ -10,7 +10,7 @@ from swarmpipe.model.gpu.integer_operands import TILE_SIZE
 from swarmpipe.model.operations import Chunk
 
 QUERY_BLOCK = 32  # as in native/formulas.h
-MAX_SCORE_COUNT = 48 << 20  # at one time: all heads of a chunk of 20b, which an H200 needs to be fully occupied
+MAX_SCORE_COUNT = 24 << 20  # at one time: half of the heads of a chunk of 20b, so that 8 GB still hold three traces
 
 
 class HeadGroups:

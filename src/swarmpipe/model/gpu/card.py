@@ -2,7 +2,6 @@
 
 import functools
 import gc
-import math
 import weakref
 from collections.abc import Callable
 from typing import Any, Protocol
@@ -16,7 +15,6 @@ from swarmpipe.model.integer_linear import create_linear
 from swarmpipe.model.layout import (
     Matrix,
     StageLayout,
-    count_active_parameters,
     count_replay_traces,
     get_attention_state_size,
     get_deferred_size,
@@ -28,8 +26,6 @@ from swarmpipe.runtime.buffer_pool import POOL
 
 RESERVED_BYTES = 300e6  # for the fragments of the driver's pool
 MAX_SAMPLE_ROWS, SAMPLE_HEAD_COUNT = 512, 8
-# Of the operations of the passes. A rare fault then hits a sample more often than an update that is audited at 2%.
-SAMPLE_SHARE = 0.05
 
 
 class _Sample:
@@ -40,8 +36,6 @@ class _Sample:
         row_count, self._head_width = min(MAX_SAMPLE_ROWS, model.sequence_length), model.head_width
         self._width = min(model.query_width, SAMPLE_HEAD_COUNT * model.head_width)
         matrix = Matrix("sample", 0, 3 * self._width * model.width, 3 * self._width, model.width, "block")
-        pass_size = 3 * layout.config.microbatch_tokens * count_active_parameters(layout) // 2  # its multiply-adds
-        self.repeat_count = math.ceil(SAMPLE_SHARE * pass_size / (row_count * matrix.stop))
         self._operations, self._linear = operations, create_linear(operations, [matrix])
         weights = create_test_values(matrix.row_count, model.width) * np.float32(4 * model.width**-0.5)
         self._linear.load_rows(matrix, 0, weights)
@@ -73,7 +67,7 @@ class Card:
         self._hop_bytes: dict[object, int] = {}  # the peak of each tested stage's hop
         self._sample_key: object = None
         self._compute_sample: Callable[[], bytes] = bytes
-        self._expected_sample, self._sample_count = b"", 0
+        self._expected_sample = b""
         # The arrays of some work live no longer than its operations, and so does its reservation.
         self._reserved_bytes = weakref.WeakKeyDictionary[DeviceOperations, int]()
 
@@ -127,15 +121,20 @@ class Card:
         return self._hop_bytes[key]
 
     def verify_sample(self, layout: StageLayout) -> None:
-        """Call this after a computation and before its result is signed, so that no lasting fault gets a signature."""
+        """Call this after a computation and before its result is signed.
+
+        The sample finds a lasting fault, which gives both runs of a kernel the same wrong bits.
+        """
         if self._sample_key != (key := layout.config.model):
             expected = _Sample(layout, create_operations(key.arithmetic))
             self._expected_sample = expected.compute_checksums(lambda rows: rows.view(np.uint32).sum(1, np.uint32))
             sample = _Sample(layout, operations := DeviceOperations(self.device, layout.config.model.arithmetic))
-            self._sample_key, self._sample_count = key, sample.repeat_count
+            self._sample_key = key
             self._compute_sample = functools.partial(sample.compute_checksums, operations.sum_words)
-        if any(self._compute_sample() != self._expected_sample for _ in range(self._sample_count)):
+        if self._compute_sample() != self._expected_sample:
             self.report_mismatch("a sample of its work")
+        if self.device.has_mismatch():
+            self.report_mismatch("one of the two runs of a kernel")
 
     def _has_replay_memory(self, layout: StageLayout) -> bool:
         """The test of a stage, which measures its memory, needs the whole card."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from threading import RLock
 from typing import Any, NoReturn
 
+import numpy as np
 from numpy.typing import NDArray
 
 from swarmpipe import native
@@ -83,6 +84,13 @@ class Device:
         self._call("cuDeviceGetDefaultMemPool", byref(self._pool), handle)
         self._call("cuMemPoolSetAttribute", self._pool, _RELEASE_THRESHOLD, byref(c_uint64(2**64 - 1)))
         self.memory_bytes = self.measure_free_bytes()  # that other programs left free at the start
+        self.mismatch_address = self.allocate(4)
+        self.clear(self.mismatch_address, 4)
+
+    def has_mismatch(self) -> bool:
+        """Wait for all kernels, and return whether the two runs of any have differed."""
+        self.download(flag := np.empty(1, np.uint32), self.mismatch_address)
+        return bool(flag[0])
 
     def measure_free_bytes(self) -> int:
         self._call("cuMemGetInfo_v2", byref(free_bytes := c_size_t()), byref(c_size_t()))

@@ -41,8 +41,10 @@ class DeviceOperand:
         if first_index + len(values) > self.index_count or first_depth + values.shape[1] > self.depth:
             raise ValueError(f"shape={values.shape} at {first_index=} and {first_depth=} exceeds the operand")
         grid = divide_up(len(values), QUANTIZED_INDEX_COUNT), count_blocks(values.shape[1]), 1
-        parts = self._levels[first_index:, first_depth:], self._steps[first_depth // BLOCK_DEPTH :, first_index:]
-        run_kernel(self._device, "quantize_operand", grid, [values, *parts], [self._role != "left"])
+        indices = slice(first_index, first_index + len(values))
+        levels = self._levels[indices, first_depth:][:, : STAGE_DEPTH * divide_up(values.shape[1], STAGE_DEPTH)]
+        steps = self._steps[first_depth // BLOCK_DEPTH :][: grid[1], indices]
+        run_kernel(self._device, "quantize_operand", grid, [values, levels, steps], [self._role != "left"])
 
     def multiply_into(
         self, target: DeviceArray | Sums, right: "DeviceOperand", first_row: int = 0, *, accumulate: bool

@@ -149,6 +149,41 @@ KERNEL(copy_values, 4) {
     store_values(a.arrays[0], row, column, values);
 }
 
+#define THREAD_BYTES 16
+
+/* Calls visit(first, second) for this thread's bytes of two arrays of one shape, whose rows have an even byte count.
+   Unlike store_values, it rounds nothing. */
+template <class Visit>
+INLINE void visit_bytes(const Arguments &a, Visit visit) {
+    const int size = a.arrays[0].item_size, row_bytes = a.arrays[0].column_count * size;
+    SELECT_COLUMNS(a.arrays[0].row_count, row_bytes, THREAD_BYTES);
+    char *first = a.arrays[0].data + (int64_t)row * a.arrays[0].row_stride * size + column;
+    char *second = a.arrays[1].data + (int64_t)row * a.arrays[1].row_stride * size + column;
+    if (column + THREAD_BYTES <= row_bytes && ((uintptr_t)first | (uintptr_t)second) % THREAD_BYTES == 0)
+        return visit(*(Words<4> *)first, *(const Words<4> *)second);
+    for (int offset = 0; offset < min(THREAD_BYTES, row_bytes - column); offset += 2)
+        visit(*(uint16_t *)(first + offset), *(const uint16_t *)(second + offset));
+}
+
+INLINE bool is_equal(uint16_t first, uint16_t second) { return first == second; }
+INLINE bool is_equal(Words<4> first, Words<4> second) {
+    uint32_t difference = 0;
+    FOR_PARTS difference |= first.words[part] ^ second.words[part];
+    return !difference;
+}
+
+/* copy_bytes(target, source) */
+KERNEL(copy_bytes, 4) {
+    visit_bytes(a, [](auto &target, const auto &source) { target = source; });
+}
+
+/* compare_bytes(first, second, flag): sets the flag if any bit differs. */
+KERNEL(compare_bytes, 4) {
+    visit_bytes(a, [&](const auto &first, const auto &second) {
+        if (!is_equal(first, second)) get_item<uint32_t>(a.arrays[2], 0, 0) = 1;
+    });
+}
+
 /* gather_rows(rows, source, indices) */
 KERNEL(gather_rows, 4) {
     SELECT_COLUMNS(a.arrays[0].row_count, a.arrays[0].column_count, 4);

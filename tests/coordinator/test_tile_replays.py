@@ -7,11 +7,12 @@ from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.model.layout import create_initial_weights, create_layout
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, ReplayCancelled, Verdict, get_replay_id
 from swarmpipe.protocol.contact import REFEREE_ID, Contact
-from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport, TilesMissing
-from swarmpipe.protocol.work import AggregateStatement
+from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport, TilesMissing, TilesProven
+from swarmpipe.protocol.work import AggregateStatement, ProofStatement
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runlog.entries import CheckOpened
 from swarmpipe.runtime.errors import ProtocolError
+from swarmpipe.verification.round_rules import get_exact_root
 from tests.coordinator import scripted_stage
 from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
 
@@ -344,3 +345,23 @@ def test_every_withheld_tile_of_an_omitted_aggregator_is_checked(monkeypatch):
     checks = stage.supervisor.audits._log.checks.values()
     assert len(withheld_indices) > 32
     assert {check.task.statement.read(AggregateStatement).tile_index for check in checks} >= withheld_indices
+
+
+@pytest.mark.parametrize("answer", ["opened", "sketched", "departure"])
+def test_aggregator_opens_the_inputs_of_its_sampled_tile_or_loses_its_duty(sketched_stage, monkeypatch, answer):
+    stage, member = sketched_stage, sketched_stage.members[SUBJECT_ID]
+
+    def sample_first_tile(_, statements):
+        return statements[0].read(AggregateStatement).tile_index if statements[0].signer_id == SUBJECT_ID else None
+
+    def answer_challenge(message):
+        if answer == "departure":
+            return stage.supervisor.roster.remove_member(SUBJECT_ID, "disconnected")
+        root = get_exact_root(member.statements[0].read(AggregateStatement)) if answer == "opened" else b""
+        proofs = [ProofStatement(signed.compute_id(), message.seed, root) for signed in member.statements]
+        return member.send(TilesProven(message.round_id, list(map(member.signer.sign, proofs))))
+
+    monkeypatch.setattr("swarmpipe.audit.sampling.Sampler.sample_exact_tile", sample_first_tile)
+    member.handle_seed = answer_challenge
+    assert (SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])) == (answer == "opened")
+    assert stage.list_offenses() == (set() if answer == "opened" else {(SUBJECT_ID, "aggregating")})

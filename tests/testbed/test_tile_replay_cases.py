@@ -53,7 +53,9 @@ def test_contributor_frames_no_aggregator_and_costs_no_tile(tmp_path, strategy, 
 
 
 @pytest.mark.parametrize("audit_rate", [1e-6, 1.0])
-def test_forgery_within_the_bound_is_found_only_by_the_check_of_a_contribution(tmp_path, audit_rate):
+def test_forgery_within_the_bound_is_found_only_by_the_check_of_a_contribution(tmp_path, monkeypatch, audit_rate):
+    """No sum is exact here, since that would find it first."""
+    monkeypatch.setattr("swarmpipe.audit.sampling.Sampler.sample_exact_tile", lambda *_: None)
     run = SKETCHES | {"audit_rate": audit_rate, "probation_audit_rate": audit_rate, "learning_rate": 1e-6}
     with start_case(tmp_path, "sketch_collusion", run, replica_count=[3, 7], count=2) as case:
         case.wait_for_steps(6)

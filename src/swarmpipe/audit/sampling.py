@@ -89,6 +89,14 @@ class Sampler:
         draw_number = functools.partial(self._stage.secret.sample, label)
         return [item for item in statements if draw_number(item.compute_id()) < self._bound_rate(item.signer_id, 0.0)]
 
+    def sample_exact_tile(self, statements: Sequence[Signed]) -> int | None:
+        """Return the index of at most one of an aggregator's sketched tiles. Each is drawn at about audit_rate."""
+        draw_number = functools.partial(self._stage.secret.sample, "exact sum")
+        number, index = min(
+            (draw_number(item.compute_id()), item.read(AggregateStatement).tile_index) for item in statements
+        )
+        return index if number < self._stage.config.verification.audit_rate else None
+
     def sample_damage(self, statements: Sequence[Signed], label: str = "damage") -> list[Signed]:
         """Draw at most one more tile of an aggregator, by the possible and the observed damage.
 

@@ -311,6 +311,7 @@ class ProveTiles(Message, frozen=True):
 
     round_id: bytes
     seed: bytes
+    exact_index: int | None = None  # The proof of this tile must open every input, so its sum has no tolerance.
 
 
 class TilesProven(Message, frozen=True):

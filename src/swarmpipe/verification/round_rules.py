@@ -5,8 +5,8 @@ from collections.abc import Collection, Sequence
 from swarmpipe.config.run import RunConfig
 from swarmpipe.model.layout import Tile
 from swarmpipe.optimization.contribution_format import validate_contribution_payload
-from swarmpipe.protocol.blobs import DIGEST_SIZE, hash_bytes
-from swarmpipe.protocol.encoding import unpack_ids
+from swarmpipe.protocol.blobs import DIGEST_SIZE, Blob, hash_bytes
+from swarmpipe.protocol.encoding import encode, unpack_ids
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateInput, AggregateStatement, ContributionStatement, ProofStatement
 from swarmpipe.runtime.errors import ProtocolError
@@ -37,6 +37,11 @@ def read_proof(statement: Signed, proof: Signed | None, public_key: bytes) -> Pr
     if not proof or (result := proof.verify(ProofStatement, public_key)).statement_id != statement.compute_id():
         raise ProtocolError(f"a statement of node {statement.signer_id} lacks its proof")
     return result
+
+
+def get_exact_root(statement: AggregateStatement) -> bytes:
+    """Return the sketches_root of the proof that opens every input of statement."""
+    return Blob([encode([None] * len(unpack_ids(statement.contributor_ids)))]).root
 
 
 def validate_contribution(

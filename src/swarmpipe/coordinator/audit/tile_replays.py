@@ -40,7 +40,7 @@ from swarmpipe.protocol.session_messages import ProveTiles, RoundPlan, TilesProv
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import AggregateStatement, ContributionStatement
 from swarmpipe.runtime.errors import ProtocolError
-from swarmpipe.verification.round_rules import is_planned, read_proof
+from swarmpipe.verification.round_rules import get_exact_root, is_planned, read_proof
 
 MIN_OUTLIER_COUNT = 2  # of replays
 OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
@@ -55,6 +55,7 @@ class Challenge:
 
     statements: Sequence[Signed]
     seed: bytes
+    exact_index: int | None
     start_s: float
 
 
@@ -205,11 +206,10 @@ class TileReplays:
         if not statements[0].read(AggregateStatement).sum_root:
             return self._assign_auditors(subject, statements, len(self.plan.contributors))
         seed = self.stage.secret.derive("sketches", hash_bytes(encode(statements)))
-        self._challenges[subject.node_id], self._replays[subject.node_id] = (
-            Challenge(statements, seed, self.stage.now),
-            [],
-        )
-        return self.stage.send(subject.node_id, ProveTiles(self.plan.round_id, seed))
+        exact_index = self.log.sampler.sample_exact_tile(statements)
+        self._challenges[subject.node_id] = Challenge(statements, seed, exact_index, self.stage.now)
+        self._replays[subject.node_id] = []
+        return self.stage.send(subject.node_id, ProveTiles(self.plan.round_id, seed, exact_index))
 
     def handle_proofs(self, node_id: int, message: TilesProven) -> list[Signed]:
         """Accept an aggregator's proofs, all or none. Return the statements that can now be checked."""
@@ -220,18 +220,24 @@ class TileReplays:
                 f"node {node_id} sent {len(message.proofs)} proofs; expected {len(challenge.statements)}"
             )
         for signed, proof in zip(challenge.statements, message.proofs, strict=True):
-            if read_proof(signed, proof, self.stage.state.nodes[node_id].public_key).seed != challenge.seed:
+            claim = read_proof(signed, proof, self.stage.state.nodes[node_id].public_key)
+            if claim.seed != challenge.seed:
                 raise ProtocolError(f"a proof of node {node_id} has another seed")
+            statement = signed.read(AggregateStatement)
+            if statement.tile_index == challenge.exact_index and claim.sketches_root != get_exact_root(statement):
+                raise ProtocolError(f"node {node_id} did not open every input of exact_index={challenge.exact_index}")
         tile_indices = [signed.read(AggregateStatement).tile_index for signed in challenge.statements]
         if message.false_sketch and self.is_contribution(message.false_sketch, tile_indices):
             self.log.open_check(Origin(ContributionTask(self.stage.stage_index, message.false_sketch)))
         self._proof_durations.append(self.stage.now - self._challenges.pop(node_id).start_s)
         self.proofs.update(zip(challenge.statements, message.proofs, strict=True))
         opened_count = max(0, min(message.opened_count, len(self.plan.contributors) // OPENED_PERIOD))
-        self._assign_auditors(self.replicas[node_id], challenge.statements, opened_count)
+        self._assign_auditors(self.replicas[node_id], challenge.statements, opened_count, challenge.exact_index)
         return list(challenge.statements)
 
-    def _assign_auditors(self, subject: Member, statements: Sequence[Signed], input_count: int) -> None:
+    def _assign_auditors(
+        self, subject: Member, statements: Sequence[Signed], input_count: int, exact_index: int | None = None
+    ) -> None:
         stage, byte_count = self.stage, 0.0
         available = {  # A node with a held check has nothing more to lose by a false pass.
             member
@@ -249,7 +255,8 @@ class TileReplays:
                 auditor = None
             groups[auditor].append(signed)
             moves_state = auditor is None and bool(self.plan.tiles[tile.index].parent_root)
-            byte_count += self._count_upload_bytes(tile, input_count, moves_state)
+            opened_count = len(self.plan.contributors) if tile.index == exact_index else input_count
+            byte_count += self._count_upload_bytes(tile, opened_count, moves_state)
         sampled = self.log.sampler.sample_contributions(statements)
         task = TileTask(stage.stage_index, statements[0], self.plan.contributors, sampled_contributors=sampled)
         replays = [Replay(self, task, group, peer, byte_count / self.upload_rate) for peer, group in groups.items()]
@@ -334,7 +341,9 @@ class TileReplays:
     def report_omission(self, aggregator_id: int) -> None:
         """Continue an unfinished replay as a logged check, or a forger could withdraw from each honest auditor."""
         replays = [replay for replay in self._replays[aggregator_id] if replay.statements]
-        if aggregator_id in self._challenges:  # It has learned no auditor, and need not have synced any evidence.
+        if challenge := self._challenges.get(aggregator_id):  # It knows no auditor, and may have synced no evidence.
+            if challenge.exact_index is not None:  # Otherwise a forger could leave the round whenever it is sampled.
+                self.offenses.suspend_node("aggregating", aggregator_id, "it did not prove an exact sum")
             self._omitted_ids.add(aggregator_id)
             self.unserved_ids.add(aggregator_id)
         elif replays and aggregator_id not in self._omitted_ids:

@@ -125,7 +125,7 @@ def create_signs(tile: Tile) -> Floats:
 
 
 class ToleratedShift(Dishonest, Averager):
-    """Adds create_signs to its sums, within SUM_TOLERANCE. It needs no partner, and each of its proofs is valid."""
+    """Adds create_signs to its sums, within SUM_TOLERANCE. It needs no partner, and only an exact sum shows it."""
 
     def compute_sum(self, tile: Tile, inputs: list[AggregateInput]) -> Floats:
         total = super().compute_sum(tile, inputs)

@@ -139,6 +139,7 @@ class Averager:
 
     def handle_seed(self, connection: Connection, message: ProveTiles) -> None:
         if (driver := self.find_round(message.round_id)) and not driver.aggregator.prover.seed.done():
+            driver.aggregator.prover.exact_index = message.exact_index
             driver.aggregator.prover.seed.set_result(message.seed)
 
     async def handle_sketch_request(self, connection: Connection, message: RequestSketches) -> Sketches:

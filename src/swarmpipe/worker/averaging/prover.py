@@ -61,6 +61,7 @@ class Prover:
         select_entries: SelectSketches,
     ) -> None:
         self.seed: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()  # ProveTiles brings it.
+        self.exact_index: int | None = None  # of the tile whose inputs are all opened, from the same message
         self.lost_ids: set[int] = set()  # These have left the round, so their inputs are opened without a wait.
         self._context = context
         self._plan = plan
@@ -74,7 +75,9 @@ class Prover:
         self._sketches = {item.tile.index: {} for item in tiles}
         contributor_ids = {term.statement.signer_id for item in tiles for term in item.inputs}
         await self._collect_sketches(contributor_ids - self.lost_ids, seed)
-        proofs, evidence_ids, false_sketches = [], [], []
+        if self.exact_index is not None:
+            self._sketches[self.exact_index] = {}
+        proofs, evidence_ids, false_sketches, opened_count = [], [], [], 0
         selections = await asyncio.gather(
             *(
                 context.compute.run_beside(
@@ -90,9 +93,10 @@ class Prover:
             evidence_ids.append(context.evidence.retain_aggregate(plan.step, blobs, plan.round_id, sketches_blob.root))
             proofs.append(context.signer.sign(ProofStatement(item.statement.compute_id(), seed, sketches_blob.root)))
             false_sketches += false_entries
+            if item.tile.index != self.exact_index:
+                opened_count = max(opened_count, entries.count(None))
         await context.evidence.sync_bundles()  # No crash excuses the evidence of a proven tile.
         if all(map(context.evidence.is_synced, evidence_ids)):
-            opened_count = max(entries.count(None) for entries, _ in selections)
             context.session.send(
                 TilesProven(plan.round_id, proofs, random.choice(false_sketches or [None]), opened_count)
             )

@@ -9,20 +9,13 @@ from swarmpipe.testbed.cheaters.standing_auditors import PartnerTileForger
 from swarmpipe.testbed.scenario import CheaterGroup
 from swarmpipe.worker.pipeline.trainer import Trainer
 from tests.coordinator.scripted_stage import ScriptedStage
-from tests.known_bugs.marks import mark_open, require_setup
+from tests.known_bugs.marks import mark_open
 from tests.testbed.copy_cases import start_copy_case
+from tests.testbed.test_exact_sum_cases import record_stage_records
 from tests.testbed.test_tile_attack_cases import STANDING_AUDITORS
-from tests.testbed.test_tile_replay_cases import SKETCHES
 from tests.testbed.trust_cases import start_case
 from tests.worker.pipeline_network import Network
 from tests.worker.test_segments import ALL
-
-
-def record_stage_records(case):
-    """Return a list that receives every saved record of stage 1."""
-    records = []
-    case.oracle.listeners.append(lambda _, saved: records.extend(item for item in saved if item.stage_index == 1))
-    return records
 
 
 @mark_open("only a tile's aggregator and auditor have its latest optimizer state")
@@ -81,18 +74,6 @@ def test_gradient_whose_local_weights_held_a_dropped_update_is_not_saved(tmp_pat
         for batch_id in update.batch_ids
     ]
     assert [hop for hop in saved_hops if local_update_ids[hop] - saved_ids] == []
-
-
-@pytest.mark.known_bug
-@mark_open("every proof of a shift within SUM_TOLERANCE is valid")
-def test_aggregator_that_shifts_its_sums_is_flagged_or_omitted(tmp_path):
-    with start_case(tmp_path, "tolerated_shift", SKETCHES | {"audit_rate": 1.0}, [3, 6]) as case:
-        records = record_stage_records(case)
-        case.wait_for_steps(6)
-        forged_steps = {event["step"] for event in case.list_events("cheated")}
-    require_setup(forged_steps, "a shifted sum")
-    aggregator_ids = {tile.aggregator_id for record in records if record.step in forged_steps for tile in record.tiles}
-    assert case.state.flags or aggregator_ids.isdisjoint(case.list_cheater_ids())
 
 
 @pytest.mark.known_bug

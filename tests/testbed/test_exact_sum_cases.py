@@ -7,6 +7,23 @@ from tests.testbed.test_tile_replay_cases import SKETCHES, record_tiles
 from tests.testbed.trust_cases import start_case
 
 
+def record_stage_records(case):
+    """Return a list that receives every saved record of stage 1."""
+    records = []
+    case.oracle.listeners.append(lambda _, saved: records.extend(item for item in saved if item.stage_index == 1))
+    return records
+
+
+def test_aggregator_that_shifts_its_sums_is_flagged_or_omitted(tmp_path):
+    with start_case(tmp_path, "tolerated_shift", SKETCHES | {"audit_rate": 1.0}, [3, 6]) as case:
+        records = record_stage_records(case)
+        case.wait_for_steps(6)
+        forged_steps = {event["step"] for event in case.list_events("cheated")}
+    assert forged_steps
+    aggregator_ids = {tile.aggregator_id for record in records if record.step in forged_steps for tile in record.tiles}
+    assert case.state.flags or aggregator_ids.isdisjoint(case.list_cheater_ids())
+
+
 def test_shift_within_the_tolerance_is_flagged_with_evidence(tmp_path):
     with start_case(tmp_path, "tolerated_shift", SKETCHES | {"audit_rate": 0.2, "tile_rows": 8}, [3, 6]) as case:
         case.wait_for_flag()

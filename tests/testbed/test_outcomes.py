@@ -1,7 +1,11 @@
+import json
+from unittest.mock import Mock
+
 import pytest
 
 from swarmpipe.checker.findings import Findings
-from swarmpipe.testbed.simulation.outcomes import Outcome, check_damage, create_control
+from swarmpipe.runtime.events import EVENTS_FILE_NAME
+from swarmpipe.testbed.simulation.outcomes import Outcome, _count_honest_hops, check_damage, create_control
 from swarmpipe.testbed.simulation.run import Simulation
 from tests.testbed.trust_cases import start_case
 
@@ -30,3 +34,15 @@ def test_unchecked_forger_is_paid_for_no_honest_hop_and_is_absent_from_the_contr
         control.wait_until(lambda: control.oracle.step >= 2, lambda: "step 2")
         outcome = control.meter.measure_outcome()
     assert outcome.goodput > 0 == outcome.cheater_credit
+
+
+def test_true_hop_of_a_forged_update_counts_as_honest_once_a_true_update_repeats_it(tmp_path):
+    events = [
+        *({"event": "backward", "batch_id": batch_id} for batch_id in (1, 2)),
+        {"event": "cheated", "value": "update", "sequence": 7},
+        {"event": "update_lodged", "sequence": 7, "batch_ids": [1, 2, 3]},
+        {"event": "update_lodged", "sequence": 8, "batch_ids": [2]},
+    ]
+    lines = [json.dumps(event | {"time": 0.0, "node_id": 100}) + "\n" for event in events]
+    (tmp_path / EVENTS_FILE_NAME).write_text("".join(lines))
+    assert _count_honest_hops(Mock(directory=tmp_path)) == 1

@@ -26,7 +26,7 @@ from swarmpipe.runtime.arrays import Floats, Payload
 from swarmpipe.runtime.errors import ProtocolError
 
 MAX_SKETCH_RATIO = 1.25  # of a clipped sketch's norm to its input's clip bound; a larger one must be opened
-# Of the sum's norm. No check finds a forgery within it. encode_sum changes real sums by 0.7%, and at most by 1.3%.
+# Of the sum's norm, unless every input is opened. encode_sum changes real sums by 0.7%, and at most by 1.3%.
 SUM_TOLERANCE = 0.015
 
 

@@ -95,7 +95,8 @@ def _count_honest_hops(machine: NodeMachine) -> int:
     events = list(iterate_events(machine.directory / EVENTS_FILE_NAME))
     forged_ids = {event.batch_id for event in events if event.value}
     forged_updates = {(event.node_id, event.sequence) for event in events if event.value}
-    for event in events:
-        if event.event == "update_lodged" and (event.node_id, event.sequence) in forged_updates:
-            forged_ids.update(event.batch_ids)
+    # A true hop of a refused update can be repeated in a true one, so a hop's latest update decides.
+    updates = (event for event in events if event.event == "update_lodged")
+    update_keys = {batch_id: (event.node_id, event.sequence) for event in updates for batch_id in event.batch_ids}
+    forged_ids.update(batch_id for batch_id, key in update_keys.items() if key in forged_updates)
     return sum(event.event == "backward" and event.batch_id not in forged_ids for event in events)

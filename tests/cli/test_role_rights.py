@@ -27,8 +27,8 @@ ADMIN_NAMES = """
 """
 WORKER_NAMES = """
     AccusationRepeated CheckForfeited Claim ClaimRepair DocumentMissing FetchChunks GetCredit GetSources Heartbeat Leave
-    PeersReached ProbeWorkerPort Publish Register RequestLeases StatesHeld StepStored StorageProof SubmitUpdate
-    TilesAggregated TilesMissing TilesProven
+    PeersReached ProbeWorkerPort Publish Register ReleaseHop RequestLeases StatesHeld StepStored StorageProof
+    SubmitUpdate TilesAggregated TilesMissing TilesProven
 """
 PORTAL_NAMES = "GetPublicView RequestInvite"
 ADMITTED_NAMES = {

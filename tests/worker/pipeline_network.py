@@ -255,6 +255,8 @@ class Network:
         try:
             if isinstance(message, messages.RequestLeases):
                 reply = self._lease_batches(sender.node_id, message.count)
+            elif isinstance(message, messages.ReleaseHop):
+                reply = table.handle_release(sender.node_id, message.batch_id)
             else:
                 handle = table.handle_claim if isinstance(message, messages.Claim) else table.handle_repair
                 reply = handle(sender.node_id, message)
@@ -275,13 +277,16 @@ class Network:
             batches.append((SECRET.sign_ticket(Lease(batch_id, 0, node_id, hash_bytes(tokens))), tokens))
         return messages.Leases(batches)
 
+    def _send_from_supervisor(self, node_id, message):
+        self.schedule(LINK_DELAY_S, self.nodes[node_id].receive, self.nodes[node_id], message)
+
     def _create_context(self, state, nodes):
         return StageEnvironment(
             state=state,
             stage_index=nodes[0].layout.stage_index,
             secret=SECRET,
             random=random.Random(0),
-            send=lambda node_id, message: None,
+            send=self._send_from_supervisor,
             emit=lambda event, **fields: self.events[event].append((0, fields)),
             clock=Clock(0.0),
         )

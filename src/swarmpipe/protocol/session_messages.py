@@ -229,6 +229,18 @@ class ClaimReply(Message, frozen=True):
     is_probe: bool = False
 
 
+class QueryHop(Message, frozen=True):
+    """A substitute has asked for a hop of the receiver, which answers with ReleaseHop if it has restarted since."""
+
+    batch_id: Count
+
+
+class ReleaseHop(Message, frozen=True):
+    """The sender neither holds nor has completed this hop, so its supervisor may grant it to a substitute."""
+
+    batch_id: Count
+
+
 class SubmitUpdate(Message, frozen=True):
     header: Signed  # UpdateHeader
     hop_records: Annotated[list[bytes], msgspec.Meta(max_length=MAX_UPDATE_HOPS)]  # the chunks of header.hops_root

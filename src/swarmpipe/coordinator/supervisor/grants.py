@@ -11,7 +11,7 @@ from swarmpipe.coordinator.stage_environment import StageEnvironment
 from swarmpipe.coordinator.supervisor.path_check import PathCheck, RecentSenders, SignedPath
 from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.encoding import decode, unpack_ids
-from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
+from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply, QueryHop
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt, Ticket, UpdateHeader, is_fresh
 from swarmpipe.runlog.messages import StageStatus
@@ -24,6 +24,13 @@ class Owner(NamedTuple):
     node_id: int
     version: int  # This is the version of the grant.
     update: SubmittedUpdate | None = None
+
+
+class HopQuery(NamedTuple):
+    """The QueryHop to the node that a grant names in this stage."""
+
+    version: int  # This is the version of the grant.
+    is_released: bool = False
 
 
 class GrantTable:
@@ -44,6 +51,7 @@ class GrantTable:
         self._unreported_ids: set[int] = set()  # the claimed batches whose loss is not reported yet
         self._path_check = PathCheck(stage, offenses)
         self._owners: dict[int, Owner] = {}  # by batch id
+        self._queries: dict[tuple[int, int], HopQuery] = {}  # by node id and batch id
         self._reassigned: dict[int, dict[int, int]] = {}  # the grants' versions, by former node id and batch id
         self._outdated_ids: set[int] = set()  # of the nodes whose view lacks a reassigned batch
 
@@ -63,13 +71,15 @@ class GrantTable:
         if (earlier and earlier.ticket.lease_step > ticket.lease_step) or not self._is_fresh(receipt.version):
             return ClaimReply()
         earlier = earlier if earlier and earlier.ticket.lease_step == ticket.lease_step else None
-        if not self._path_check.check_claim(signed_path, earlier) or earlier:
+        is_repeated = earlier == signed_path  # The reply to this claimant may have been lost.
+        if not self._path_check.check_claim(signed_path, earlier) or (earlier and not is_repeated):
             return ClaimReply()
         if not self._senders.contains_path(unpack_ids(receipt.path)):
             stage.emit("claim_refused", batch_id=ticket.batch_id, path=path)
             return ClaimReply()
-        self._claims[ticket.batch_id] = signed_path
-        self._unreported_ids.add(ticket.batch_id)
+        if not is_repeated:
+            self._claims[ticket.batch_id] = signed_path
+            self._unreported_ids.add(ticket.batch_id)
         if self.get_probe_index(ticket) is not None:
             return ClaimReply(is_probe=True)
         grant = Grant(ticket.batch_id, receipt.version, path, receipt.token_digest, run_id=ticket.run_id)
@@ -87,22 +97,29 @@ class GrantTable:
         original_id = hop_rules.get_assigned_id(grant, stage_index) or 0
         if original_id == node_id:
             return ClaimReply(stage.secret.sign_grant(grant))
-        original, owner = self._members.get(original_id), Owner(node_id, grant.version)
-        substitute_stages = grant.substitute_stages
+        owner, substitute_stages = Owner(node_id, grant.version), grant.substitute_stages
         refusal = stage.state.find_refusal(stage_index, min(grant.version, stage.state.step), [grant.batch_id], set())
         if (
-            (original and original.is_reachable)
-            or self._owners.get(grant.batch_id, owner) != owner  # The reply to this substitute may have been lost.
+            self._owners.get(grant.batch_id, owner) != owner  # The reply to this substitute may have been lost.
             or stage_index in substitute_stages
             or node_id in unpack_ids(grant.path)
             or refusal not in (None, "unleased_batch")  # This log may still lack the lease.
         ):
             return ClaimReply()
+        if (original := self._members.get(original_id)) and original.is_reachable:
+            query = self._queries.setdefault((original_id, grant.batch_id), HopQuery(grant.version))
+            if not query.is_released:  # The predecessor repeats a refused repair.
+                stage.send(original_id, QueryHop(grant.batch_id))
+                return ClaimReply()
         self._owners[grant.batch_id] = owner
         self._record_reassignment(original_id, grant)
         path, substitute_stages = hop_rules.extend_path(grant.path, node_id), [*substitute_stages, stage_index]
         grant = msgspec.structs.replace(grant, path=path, substitute_stages=substitute_stages)
         return ClaimReply(stage.secret.sign_grant(grant))
+
+    def handle_release(self, node_id: int, batch_id: int) -> None:
+        if query := self._queries.get((node_id, batch_id)):
+            self._queries[node_id, batch_id] = query._replace(is_released=True)
 
     def read_submission(self, node_id: int, header: UpdateHeader, encoded_grants: Sequence[bytes]) -> list[Grant]:
         """Raise ProtocolError unless the header's batches, version and dependencies follow from grants to node_id."""
@@ -171,6 +188,7 @@ class GrantTable:
         self._claims = {key: claim for key, claim in self._claims.items() if self._is_fresh(claim.ticket.lease_step)}
         self._unreported_ids &= self._claims.keys()
         self._owners = {key: owner for key, owner in self._owners.items() if self._is_fresh(owner.version)}
+        self._queries = {key: query for key, query in self._queries.items() if self._is_fresh(query.version)}
         self._reassigned = {
             node_id: fresh_versions
             for node_id, versions in self._reassigned.items()

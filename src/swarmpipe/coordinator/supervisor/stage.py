@@ -43,6 +43,7 @@ MEMBER_MESSAGE_TYPES = (
     messages.SubmitUpdate,
     messages.Claim,
     messages.ClaimRepair,
+    messages.ReleaseHop,
     *ROUND_MESSAGE_TYPES,
 )
 
@@ -100,6 +101,8 @@ class Supervisor:
             self._handle_heartbeat(member, message)
         elif isinstance(message, messages.SubmitUpdate):
             self.admission.handle_submission(member, message)
+        elif isinstance(message, messages.ReleaseHop):
+            self.claims.handle_release(node_id, message.batch_id)
         elif isinstance(message, messages.StatesHeld):
             member.set_states(message.roots, message.sizes)
         elif isinstance(message, messages.PeersReached):

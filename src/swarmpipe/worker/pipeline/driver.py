@@ -22,7 +22,7 @@ from swarmpipe.protocol.peer_messages import (
     Message,
     Repair,
 )
-from swarmpipe.protocol.session_messages import FlowControl, ProbePeers, Wiring
+from swarmpipe.protocol.session_messages import FlowControl, ProbePeers, QueryHop, Wiring
 from swarmpipe.protocol.work import MAX_UPDATE_HOPS
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.transport.endpoint import Connection, Priority
@@ -62,7 +62,7 @@ class Pipeline:
             **dict.fromkeys((Forward, Repair, GetLoad, CheckHop), (self.handle_request, WORKERS)),
             **dict.fromkeys((Backward, Abort), (self.handle_message, WORKERS)),
             **dict.fromkeys((ForwardSegment, BackwardSegment), (self.handle_message, WORKERS)),
-            **dict.fromkeys((Wiring, FlowControl), (self.handle_message, COORDINATORS)),
+            **dict.fromkeys((Wiring, FlowControl, QueryHop), (self.handle_message, COORDINATORS)),
             ProbePeers: (partial(handle_probe_request, context), COORDINATORS),
         }
         self._timer: asyncio.TimerHandle | None = None

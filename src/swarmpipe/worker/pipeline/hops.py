@@ -9,7 +9,7 @@ from swarmpipe.protocol import hop_rules
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Abort, Backward, Forward, ForwardSegment, HopStatus, Repair
-from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply
+from swarmpipe.protocol.session_messages import Claim, ClaimRepair, ClaimReply, ReleaseHop
 from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Grant, Receipt
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
@@ -48,11 +48,13 @@ class HopLifeCycle:
         # Of recent batches. A replayed one would enter an update twice, for which admission refuses all its hops.
         self._lease_steps: dict[int, int] = {}
         self._claim_times: list[float] = []  # of the unanswered claims, oldest first
+        self._failed_claims: list[OpenHop] = []  # These wait for their retry_time.
 
     @property
     def has_free_slot(self) -> bool:
         state = self._state
-        is_full = len(state.queued_hops) >= MAX_QUEUED_COUNT or self._get_claim_backlog_s() > MAX_CLAIM_BACKLOG_S
+        queued_count = len(state.queued_hops) + len(self._failed_claims)
+        is_full = queued_count >= MAX_QUEUED_COUNT or self._get_claim_backlog_s() > MAX_CLAIM_BACKLOG_S
         return state.can_open_hop and not is_full and not state.replica.has_session_expired
 
     def handle_forward_segment(self, sender_id: int, message: ForwardSegment) -> None:
@@ -111,6 +113,21 @@ class HopLifeCycle:
         else:
             self._accept_gradient(open_hop, message, gradient)
 
+    def handle_query(self, batch_id: int) -> None:
+        """Only an earlier process or replica of this node can have forwarded a batch that this one has never opened."""
+        if batch_id not in self._state.open_hops and batch_id not in self._lease_steps:
+            self._state.effects.append(
+                Call(None, ReleaseHop(batch_id), type(None), SUPERVISOR_TIMEOUT_S, lambda _: None)
+            )
+
+    def retry_claims(self) -> None:
+        for open_hop in list(self._failed_claims):
+            if self._state.now < open_hop.retry_time:
+                self._state.request_tick(open_hop.retry_time)
+            else:
+                self._failed_claims.remove(open_hop)
+                self._claim_batch(open_hop)
+
     def get_open_hop(self, batch_id: int) -> OpenHop:
         if (open_hop := self._state.open_hops.get(batch_id)) is None:
             raise UnavailableError(f"batch {batch_id} is not open here")
@@ -137,6 +154,8 @@ class HopLifeCycle:
 
     def handle_closed_hop(self, open_hop: OpenHop, is_lost: bool) -> None:
         self._scheduler.remove_hop(open_hop)
+        if open_hop in self._failed_claims:
+            self._failed_claims.remove(open_hop)
         if open_hop.is_partial:
             self.streams.record_activation(open_hop.return_contacts[0].node_id, is_abandoned=True)
 
@@ -275,8 +294,11 @@ class HopLifeCycle:
         if open_hop.phase is Phase.CLOSED:
             return
         open_hop.gradient_time = self._state.now
-        if isinstance(reply, UnavailableError):
-            self._state.drop_hop(open_hop, str(reply))
+        if isinstance(reply, UnavailableError):  # A failover ends the open calls, and the next supervisor can grant.
+            if self._state.schedule_retry(open_hop):
+                self._failed_claims.append(open_hop)
+            else:
+                self._state.drop_hop(open_hop, str(reply))
         elif reply.is_probe:
             self._state.set_phase(open_hop, Phase.BACKWARD)
             open_hop.is_probe = True

@@ -15,7 +15,7 @@ from swarmpipe.protocol.peer_messages import (
     Message,
     Repair,
 )
-from swarmpipe.protocol.session_messages import FlowControl, PipelineReport, Wiring
+from swarmpipe.protocol.session_messages import FlowControl, PipelineReport, QueryHop, Wiring
 from swarmpipe.runtime.errors import ProtocolError, UnavailableError
 from swarmpipe.worker.pipeline import hop_inputs
 from swarmpipe.worker.pipeline.effects import Call, Effect, Reply, RunJob, SyncPass
@@ -73,6 +73,7 @@ class PipelineMachine:
         self.state.now, self.state.wake_time = now, math.inf
         self.exchange.expire_hops()
         self.hops.streams.expire_streams()
+        self.hops.retry_claims()
         self.hops.gradient_sender.retry_gradients()
         return self._advance()
 
@@ -114,6 +115,8 @@ class PipelineMachine:
                 self.exchange.handle_abort(sender_id, message)
             case CheckHop():
                 return [Reply(request, self.hops.get_status(message.batch_id))]
+            case QueryHop():
+                self.hops.handle_query(message.batch_id)
             case Wiring():
                 self.exchange.handle_wiring(message)
             case FlowControl() if self.feeder:

@@ -35,7 +35,7 @@ TRANSITIONS = {  # each phase may also end in CLOSED
     Phase.SENDING: (Phase.ROUTING, Phase.AWAITING, Phase.BACKWARD),
     Phase.AWAITING: (Phase.CHECKING, Phase.BACKWARD),
     Phase.CHECKING: (Phase.AWAITING, Phase.ROUTING, Phase.BACKWARD),
-    Phase.CLAIMING: (Phase.BACKWARD,),
+    Phase.CLAIMING: (Phase.CLAIMING, Phase.BACKWARD),
     Phase.BACKWARD: (Phase.RETURNING,),
     Phase.RETURNING: (),
     Phase.CLOSED: (),
@@ -92,7 +92,7 @@ class OpenHop:
     successors: list[Successor] = field(default_factory=list)  # those that may hold it, the latest last
     orphan: Backward | None = None  # a gradient from two stages on, whose own predecessor failed
     original: OriginalAttempt | None = None  # while the orphan goes or went to a substitute
-    retry_count: int = 0  # of the orphan's repair, and then of the own gradient's return
+    retry_count: int = 0  # of the claim or the orphan's repair, and then of the own gradient's return
     retry_time: float = 0.0
     upload_count: int = 0  # of the own gradient, to all return_contacts and in all retries
     relay_count: int = 0  # of the gradients that the predecessor has relayed in a Repair

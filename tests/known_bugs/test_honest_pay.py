@@ -14,11 +14,9 @@ from swarmpipe.testbed.simulation.search import create_pool
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_drain_cases import (
     count_resolved_hops,
-    count_unresolved_hops,
     pause_with_unsaved_hops,
     start_drain,
     wait_for_exit,
-    wait_for_unsaved_update,
 )
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
@@ -52,17 +50,6 @@ def test_drain_during_a_pause_loses_no_hop(tmp_path):
         case.wait_for_steps(4)
         hop_count = worker.get_progress().hop_count
     assert count_resolved_hops(case, machine)[0] == hop_count
-
-
-@mark_open("core-6: nobody counts the submitted hops of a worker that crashes together with its supervisor")
-def test_each_submitted_hop_is_saved_or_refused_after_both_ends_of_its_session_have_crashed(tmp_path):
-    with start_honest_case(tmp_path) as case:
-        machine = wait_for_unsaved_update(case)
-        for target in (machine, *case.world.coordinators):
-            case.world.kill_machine(target, is_silent=False)
-            case.world.start_machine(target)
-        hop_count = count_unresolved_hops(case, machine)
-    assert hop_count == 0
 
 
 @pytest.mark.known_bug

@@ -273,3 +273,25 @@ def test_each_submitted_hop_of_an_ended_session_is_counted_once(tmp_path, fault)
             world.start_machine(machine)
         hop_count = count_unresolved_hops(case, machine)
     assert hop_count == 0
+
+
+def test_each_submitted_hop_is_saved_or_refused_after_both_ends_of_its_session_have_crashed(tmp_path):
+    with start_honest_case(tmp_path) as case:
+        machine = wait_for_unsaved_update(case)
+        for target in (machine, *case.world.coordinators):
+            case.world.kill_machine(target, is_silent=False)
+            case.world.start_machine(target)
+        hop_count = count_unresolved_hops(case, machine)
+    assert hop_count == 0
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.2, 0.5, 1.0, 2.0])
+def test_hops_of_a_restarted_worker_are_counted_once_whenever_its_supervisor_crashes(tmp_path, delay_s):
+    with start_honest_case(tmp_path) as case:
+        machine = wait_for_unsaved_update(case)
+        for target in (machine, *case.world.coordinators):
+            case.advance_time(delay_s)
+            case.world.kill_machine(target, is_silent=False)
+            case.world.start_machine(target)
+        hop_count = count_unresolved_hops(case, machine)
+    assert hop_count == 0

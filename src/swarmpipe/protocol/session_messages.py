@@ -230,7 +230,7 @@ class ClaimReply(Message, frozen=True):
 
 
 class QueryHop(Message, frozen=True):
-    """A substitute has asked for a hop of the receiver, which answers with ReleaseHop if it has restarted since."""
+    """A substitute has asked for a hop of the receiver, which answers with ReleaseHop if it has lost that hop."""
 
     batch_id: Count
 
@@ -245,6 +245,12 @@ class SubmitUpdate(Message, frozen=True):
     header: Signed  # UpdateHeader
     hop_records: Annotated[list[bytes], msgspec.Meta(max_length=MAX_UPDATE_HOPS)]  # the chunks of header.hops_root
     admission: Signed | None = None  # The Admission of an earlier session prevents a second sample.
+
+
+class AbandonUpdate(Message, frozen=True):
+    """An unresolved update of an earlier process. Sent in each new session, so that its hops are counted as refused."""
+
+    header: Signed  # UpdateHeader
 
 
 class StatesHeld(Message, frozen=True):

@@ -13,7 +13,7 @@ from swarmpipe.optimization.contribution_format import get_contribution_size
 from swarmpipe.protocol.contact import COORDINATORS
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
-from swarmpipe.protocol.session_messages import Heartbeat, StageView
+from swarmpipe.protocol.session_messages import AbandonUpdate, Heartbeat, StageView
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.replication.saved_weights import SavedWeights
 from swarmpipe.runtime.errors import UnavailableError
@@ -110,6 +110,9 @@ class Replica:
             self.pipeline.state.router.set_successors([])
         self.averager.report_states()
         self.auditor.resend_accusations()
+        for header in self.evidence.list_abandoned_headers(view.resolved_sequence):
+            if header.signer_id == self.context.node_id:
+                self.context.session.send(AbandonUpdate(header))
         for update in self.trainer.updates:
             if update.header.sequence <= self._submitted_sequence:
                 self.context.session.send(update.create_submission(self.evidence.get_admission(update.update_id)))

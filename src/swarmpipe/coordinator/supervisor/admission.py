@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from swarmpipe.coordinator.audit.scheduler import AuditScheduler
 from swarmpipe.coordinator.sessions import Member, SubmittedUpdate
 from swarmpipe.coordinator.stage_environment import StageEnvironment
@@ -11,6 +13,7 @@ from swarmpipe.coordinator.supervisor.grants import GrantTable
 from swarmpipe.protocol.blobs import Blob
 from swarmpipe.protocol.encoding import decode, unpack_ids
 from swarmpipe.protocol.session_messages import SubmitUpdate
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import Admission, HopRecord, UpdateHeader
 from swarmpipe.runlog.entries import NodeWork, RefusalReason, StageRecord
 from swarmpipe.runlog.state import RunState
@@ -37,13 +40,10 @@ class AdmissionControl:
 
     def handle_submission(self, member: Member, message: SubmitUpdate) -> None:
         stage, state, node_id = self._stage, self._stage.state, member.node_id
-        header = message.header.verify(UpdateHeader, state.nodes[node_id].public_key)
-        if message.header.signer_id != node_id:
-            raise ProtocolError(f"node {node_id} submitted an update of node {message.header.signer_id}")
+        header = self._verify_header(member, message.header)
         if not header.offset_root:  # Its signer could use the summed offset of 0.5.0, which is only partly checked.
             raise ProtocolError(f"update {header.sequence} of node {node_id} has no offset_root")
-        is_known = header.sequence in member.submitted or state.ledger.get_balance(node_id).is_resolved(header.sequence)
-        if is_known or state.has_training_ended:
+        if not self._accepts_sequence(member, header.sequence):
             return
         if Blob(message.hop_records).root != header.hops_root:
             raise ProtocolError(f"the hop records of update {header.sequence} do not match its hops_root")
@@ -63,9 +63,13 @@ class AdmissionControl:
             self._audits.on_admitted(update, message.header, records, earlier)
         if update.refusal == "duplicate_batch":
             self._grants.record_duplicates(node_id, grants)
-        if len(member.submitted) >= 2 * stage.config.max_unsaved_updates:
-            del member.submitted[min(member.submitted)]  # An honest replica has dropped it as stale.
-        member.submitted[header.sequence] = update
+        self._add_update(member, update)
+
+    def handle_abandonment(self, member: Member, signed: Signed) -> None:
+        """Refuse an update that only a failed supervisor may have known. No grant confirms its dependencies."""
+        stage, header = self._stage, replace(self._verify_header(member, signed), dependencies=b"")
+        if header.stage_index == stage.stage_index and self._accepts_sequence(member, header.sequence):
+            self._add_update(member, SubmittedUpdate(member.node_id, signed.compute_id(), header, "stale"))
 
     def handle_step_saved(self, record: StageRecord) -> None:
         for work in record.work + record.abandoned_work:
@@ -84,6 +88,22 @@ class AdmissionControl:
         """Return by node id what a cutoff resolves. Only a paused node's own updates wait; journal/suspect-waits.md."""
         stage, paused_ids = self._stage, self._audits.excluded_ids
         return admit_updates(stage.state, stage.stage_index, replicas, lambda update: update.node_id in paused_ids)
+
+    def _verify_header(self, member: Member, signed: Signed) -> UpdateHeader:
+        header = signed.verify(UpdateHeader, self._stage.state.nodes[member.node_id].public_key)
+        if signed.signer_id != member.node_id:
+            raise ProtocolError(f"node {member.node_id} submitted an update of node {signed.signer_id}")
+        return header
+
+    def _accepts_sequence(self, member: Member, sequence: int) -> bool:
+        state = self._stage.state
+        is_known = sequence in member.submitted or state.ledger.get_balance(member.node_id).is_resolved(sequence)
+        return not (is_known or state.has_training_ended)
+
+    def _add_update(self, member: Member, update: SubmittedUpdate) -> None:
+        if len(member.submitted) >= 2 * self._stage.config.max_unsaved_updates:
+            del member.submitted[min(member.submitted)]  # An honest replica has dropped it as stale.
+        member.submitted[update.header.sequence] = update
 
 
 def has_unresolved_update(member: Member, admissions: Mapping[int, NodeAdmission]) -> bool:

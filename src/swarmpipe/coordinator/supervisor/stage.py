@@ -41,6 +41,7 @@ MEMBER_MESSAGE_TYPES = (
     messages.PeersReached,
     messages.Leave,
     messages.SubmitUpdate,
+    messages.AbandonUpdate,
     messages.Claim,
     messages.ClaimRepair,
     messages.ReleaseHop,
@@ -101,6 +102,8 @@ class Supervisor:
             self._handle_heartbeat(member, message)
         elif isinstance(message, messages.SubmitUpdate):
             self.admission.handle_submission(member, message)
+        elif isinstance(message, messages.AbandonUpdate):
+            self.admission.handle_abandonment(member, message.header)
         elif isinstance(message, messages.ReleaseHop):
             self.claims.handle_release(node_id, message.batch_id)
         elif isinstance(message, messages.StatesHeld):

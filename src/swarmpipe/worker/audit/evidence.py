@@ -59,7 +59,9 @@ class EvidenceStore:
         self._released: list[Bundle] = []  # These may have files, which the next flush deletes.
         self._failed_pass_id = b""  # the evidence id of the latest pass that sync_pass could not store
         self._syncing_passes: set[Bundle] = set()  # sync_pass is writing these, so they are not released
-        self._last_header = self._find_last_header()  # of the latest update, unless its admission has sampled it
+        self._stored_headers = self._read_stored_headers()  # of earlier processes' updates, by sequence
+        # of the latest update, unless its admission has sampled it
+        self._last_header = self._stored_headers.get(max(self._stored_headers, default=-1))
         self._held_steps: dict[bytes, int] = {}  # By evidence id, a bundle is not released up to this saved step.
 
     @property
@@ -211,6 +213,10 @@ class EvidenceStore:
         with self._lock:
             return self._last_header if self._last_header and self._last_header.compute_id() in self._bundles else None
 
+    def list_abandoned_headers(self, resolved_sequence: int) -> list[Signed]:
+        """Return the headers of the updates that earlier processes have left unresolved, oldest first."""
+        return [signed for sequence, signed in sorted(self._stored_headers.items()) if sequence > resolved_sequence]
+
     def hold_bundles(self, move_step: int) -> None:
         """After a move, the new supervisor lists the former one's last checks only once the log has them."""
         with self._lock:
@@ -273,14 +279,14 @@ class EvidenceStore:
             self.admission_count += 1
             self._last_header = None if admission.is_sampled else unsaved.update.signed_header
 
-    def _find_last_header(self) -> Signed | None:
-        """Return the header of the latest update that an earlier process has stored completely."""
-        headers: dict[int, Signed] = {}  # by sequence
+    def _read_stored_headers(self) -> dict[int, Signed]:
+        """Return by sequence the headers of the updates that earlier processes have stored completely."""
+        headers: dict[int, Signed] = {}
         for blob in filter(None, map(self.get, self.list_evidence_ids())):
             with contextlib.suppress(ProtocolError):
                 signed = decode(blob.chunks[0], Signed)
                 headers[signed.read(UpdateHeader).sequence] = signed
-        return headers[max(headers)] if headers else None
+        return headers
 
     def _remove_resolved_updates(self, message: RetainEvidence) -> None:
         """The receipts of an admitted update are matched, so they are checked only with it.

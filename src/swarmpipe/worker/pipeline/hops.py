@@ -47,6 +47,7 @@ class HopLifeCycle:
         self._on_invalid_tensor = on_invalid_tensor
         # Of recent batches. A replayed one would enter an update twice, for which admission refuses all its hops.
         self._lease_steps: dict[int, int] = {}
+        self._granted_lease_steps: dict[int, int] = {}  # of those with a backward pass; a repair may follow any other
         self._claim_times: list[float] = []  # of the unanswered claims, oldest first
         self._failed_claims: list[OpenHop] = []  # These wait for their retry_time.
 
@@ -92,7 +93,7 @@ class HopLifeCycle:
         if state.replica.node_id in unpack_ids(grant.path):
             self._handle_relayed_gradient(sender_id, backward, gradient, claim, request)
         elif (open_hop := self._read_hop(sender_id, public_key, message.forward, request)) and self._admit_hop(
-            open_hop
+            open_hop, is_repair=True
         ):
             self._send_claim(open_hop, claim, partial(self._handle_repair_grant, open_hop, backward.receipt, gradient))
 
@@ -114,8 +115,8 @@ class HopLifeCycle:
             self._accept_gradient(open_hop, message, gradient)
 
     def handle_query(self, batch_id: int) -> None:
-        """Only an earlier process or replica of this node can have forwarded a batch that this one has never opened."""
-        if batch_id not in self._state.open_hops and batch_id not in self._lease_steps:
+        """Release a hop that this replica has dropped, or that an earlier process of its node has forwarded."""
+        if batch_id not in self._state.open_hops and batch_id not in self._granted_lease_steps:
             self._state.effects.append(
                 Call(None, ReleaseHop(batch_id), type(None), SUPERVISOR_TIMEOUT_S, lambda _: None)
             )
@@ -177,6 +178,9 @@ class HopLifeCycle:
     def forget_stale_batches(self) -> None:
         oldest_step = self._state.replica.saved_step - self._state.config.pipeline.max_staleness
         self._lease_steps = {batch_id: step for batch_id, step in self._lease_steps.items() if step >= oldest_step}
+        self._granted_lease_steps = {
+            key: step for key, step in self._granted_lease_steps.items() if step >= oldest_step
+        }
 
     def _validate_gradient(self, open_hop: OpenHop, grant: Grant, receipt: Receipt) -> None:
         """Raise UnavailableError unless receipt belongs to this attempt, in one of the next two stages."""
@@ -250,16 +254,17 @@ class HopLifeCycle:
         for contact in open_hop.return_contacts[:1]:
             self.streams.record_activation(contact.node_id, is_abandoned=False)
 
-    def _admit_hop(self, open_hop: OpenHop) -> bool:
+    def _admit_hop(self, open_hop: OpenHop, is_repair: bool = False) -> bool:
         """An obsolete hop is acknowledged and aborted, since a failure would make its sender avoid this replica."""
         state, hop = self._state, open_hop.hop
         earlier = state.open_hops.get(hop.batch_id)
+        lease_steps = self._granted_lease_steps if is_repair else self._lease_steps
         if earlier and earlier.is_partial:  # its sender, or a node before that, has failed or started again
             state.drop_hop(earlier, "dropped_upstream")
-        elif earlier or self._lease_steps.get(hop.batch_id, -1) >= open_hop.ticket.lease_step:
+        elif earlier or lease_steps.get(hop.batch_id, -1) >= open_hop.ticket.lease_step:
             state.answer_request(open_hop)
             if hop.upstream and not (earlier and earlier.hop.upstream == hop.upstream):
-                state.effects.append(Send(open_hop.return_contacts[0], Abort(hop.batch_id, False)))
+                state.effects.append(Send(open_hop.return_contacts[0], Abort(hop.batch_id, is_repair)))
             return False
         state.open_hops[hop.batch_id] = open_hop
         open_hop.forward.ready_time = open_hop.backward.ready_time = state.now
@@ -313,7 +318,6 @@ class HopLifeCycle:
         self, open_hop: OpenHop, signed_receipt: Signed, gradient: Blob, reply: ClaimReply | UnavailableError
     ) -> None:
         if isinstance(reply, UnavailableError) or reply.grant is None:
-            self._lease_steps.pop(open_hop.batch_id, None)  # The predecessor may repeat the repair.
             self._state.drop_hop(open_hop, "repair_refused", is_lost=True)
         else:
             hop_inputs.attach_gradient(open_hop.hop, reply.grant, signed_receipt, gradient)
@@ -322,6 +326,7 @@ class HopLifeCycle:
 
     def _start_backward(self, open_hop: OpenHop) -> None:
         self._state.set_phase(open_hop, Phase.BACKWARD)
+        self._granted_lease_steps[open_hop.batch_id] = open_hop.ticket.lease_step
         open_hop.backward.inputs, open_hop.backward.input_count = [], self._state.config.pipeline.sequence_chunk_count
 
     def _fail_job(self, open_hop: OpenHop, error: Exception) -> None:

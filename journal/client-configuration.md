@@ -141,7 +141,7 @@ In the second run it took 35, 59, 127 and 23 s for four flags, each time because
 | Option | Result |
 |---|---|
 | A threshold of 40% of the expiring hops instead of 10% | A second constant for the same decision. Replaced by the next row |
-| **A stage that keeps most of its hops does not wait** | Below. A narrow stage, in which a flag drops most hops, waits as before |
+| A stage that keeps most of its hops does not wait | Below. [Undone](bugs/0.6-flag-leaves-expiring-hops-unpaid.md), because of its cost in pay |
 | `max_staleness = 3`, under which few hops would expire | It changes the default that promise S1 names. Not built |
 
 | With faults | Second run | Third run |

@@ -64,7 +64,7 @@ The mean step took 162 s instead of the configured 160. Two flags during the con
 
 In the second run of 4,008 workers (measured), two flags cost one step 83 s, all of it waits for repeated passes. The first stage delayed its cutoff by 34 s, and then all 24 stages waited 59 s.
 Only the first stage then needed whole contributions; the others repeated their rounds in 20 to 38 s. The threshold of a tenth of the hops applies to each stage alone, although all stages pay for the wait.
-A stage that keeps most of its hops therefore [no longer waits](client-configuration.md#waits-for-repeated-passes).
+A rule by which a stage that keeps most of its hops does not wait was [tried and undone](client-configuration.md#waits-for-repeated-passes).
 
 **80% of the steps under steady flags is out of reach while every verdict precedes the step.** `steady_flags.toml` has a verdict every 3 s, and its shortest repetition takes 4.8 s from the flag.
 Even if evidence were stored at once, the first repetition without a verdict would end after 12 s on average, which makes about 70% of the calm steps (arithmetic). [Omitting disputed nodes](flags-before-steps.md) remains the next thing to try.

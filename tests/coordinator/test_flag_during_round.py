@@ -157,8 +157,8 @@ def test_few_expiring_hops_cost_no_wait_and_no_new_contribution_unless_the_step_
     assert changed_ids == ({100, 102} if is_paused else {100})
 
 
-@pytest.mark.parametrize(("dropping_count", "is_waiting"), [(6, False), (23, True)])
-def test_stage_waits_for_expiring_hops_only_if_flags_have_dropped_most_of_its_hops(dropping_count, is_waiting):
+@pytest.mark.parametrize("dropping_count", [6, 23])
+def test_stage_waits_for_expiring_hops_even_if_it_keeps_most_of_its_hops(dropping_count):
     stage = ScriptedStage(member_count=24)
     stage.save_steps(4)
     stage.prepare_record()
@@ -167,4 +167,4 @@ def test_stage_waits_for_expiring_hops_only_if_flags_have_dropped_most_of_its_ho
         update = stage.submit_update(node_id, sequence=50, version=version, valid_count=2)
         update.header = replace(update.header, dependencies=pack_ids([100, node_id]), batch_ids=[0, 1])
     flag_node(stage, 100)
-    assert bool(stage.supervisor.saver._repetition.handle_flags(0.0)) == is_waiting
+    assert stage.supervisor.saver._repetition.handle_flags(0.0)

@@ -54,14 +54,12 @@ class Repetition:
         """Return until when the replicas may repeat the valid hops of dropped updates, if those would expire.
 
         It counts from the flag. After scheduled_time, only the first flag that follows a round's start moves it.
-        All stages share that wait, so a stage that keeps most of its hops goes on; journal/client-configuration.md.
         """
         stage = self._stage
         if self._has_round_started and self._flag_time is None:
             self._flag_time = stage.now
         start_time = min(stage.now, scheduled_time) if self._flag_time is None else self._flag_time
-        keeps_most_hops = 2 * self._measure_dropped_share() < 1 and not self._is_last_step()
-        if keeps_most_hops or not self._is_worth_salvaging(self._count_lost_hops()):
+        if not self._is_worth_salvaging(self._count_lost_hops()):
             return 0.0
         wait_s = max((self._estimate_salvage_s(member, start_time) for member in self._members.values()), default=0.0)
         return start_time + wait_s if wait_s else 0.0
@@ -99,22 +97,10 @@ class Repetition:
         dropped_count = sum(len(self._list_arrival_times(member)) for member in members)
         if self._has_round_started or not members:
             return dropped_count
-        return max(dropped_count, self._estimate_dropped_share() * self._usual_expiring_count * len(members))
-
-    def _estimate_dropped_share(self) -> float:
-        """A replica drops an update, or the hops that it has not submitted, if one hop has crossed the flagged node."""
-        replica_count = max(1, len(self._members))
-        update_hop_count = self._step_hop_count / replica_count / self._stage.config.optimizer.local_steps
-        return float(1 - (1 - 1 / replica_count) ** update_hop_count)
-
-    def _measure_dropped_share(self) -> float:
-        """Return the share of the stage's unsaved hops that flags have dropped."""
-        updates = [update for member in self._members.values() for update in member.submitted.values()]
-        dropped_count = sum(
-            len(update.header.batch_ids) for update in updates if update.refusal == "flagged_dependency"
-        )
-        share = dropped_count / max(1, sum(len(update.header.batch_ids) for update in updates))
-        return max(share, self._estimate_dropped_share())
+        # A replica also drops hops that it has not submitted, if one of them has crossed the flagged node.
+        update_hop_count = self._step_hop_count / len(members) / self._stage.config.optimizer.local_steps
+        dropped_share = 1 - (1 - 1 / len(members)) ** update_hop_count
+        return max(dropped_count, dropped_share * self._usual_expiring_count * len(members))
 
     def _list_arrival_times(self, member: Member) -> list[float]:
         """Return the time of submission of each valid, expiring hop in the dropped updates of member."""

@@ -3,7 +3,6 @@
 import pytest
 
 from swarmpipe.protocol.encoding import decode
-from swarmpipe.protocol.peer_messages import BackwardSegment
 from swarmpipe.protocol.work import Admission, WeightsManifest
 from swarmpipe.testbed.cheaters.standing_auditors import PartnerTileForger
 from swarmpipe.testbed.scenario import CheaterGroup
@@ -15,7 +14,6 @@ from tests.testbed.test_exact_sum_cases import record_stage_records
 from tests.testbed.test_tile_attack_cases import STANDING_AUDITORS
 from tests.testbed.trust_cases import start_case
 from tests.worker.pipeline_network import Network
-from tests.worker.test_segments import ALL
 
 
 @mark_open("only a tile's aggregator and auditor have its latest optimizer state")
@@ -30,18 +28,11 @@ def test_optimizer_state_survives_the_departure_of_its_aggregator_and_auditor():
     assert (lineage.reset_count, lineage.rollback_count) == (0, 0)
 
 
-@mark_open("a replica acknowledges the whole gradient before it sends its second segment")
-def test_batch_is_saved_in_all_stages_or_none_after_a_silent_failure_between_segments(tmp_path):
-    network = Network(tmp_path, [1, 1, 2, 1], 1, **ALL)
-    for node in network.stages[2]:
-
-        def fail_once(contact, message, node=node):
-            is_due = isinstance(message, BackwardSegment) and message.segment_index == 1
-            if is_due and all(item.is_alive for item in network.stages[2]):
-                network.kill_node(node)
-            return message
-
-        node.intercept = fail_once
+@mark_open("nobody repeats a hop whose replica fails after it has passed on the gradient")
+def test_batch_is_saved_in_all_stages_or_none_after_a_crash_with_an_unsaved_hop(tmp_path):
+    network = Network(tmp_path, [1, 1, 2, 1], 1)
+    network.run_until()
+    network.kill_node(next(node for node in network.stages[2] if node.trainer.hops))
     network.run_until(timeout_s=60.0)
     assert network.list_saved_batches() in ([[0]] * 4, [[]] * 4)
 

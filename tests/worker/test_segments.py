@@ -65,18 +65,16 @@ def test_lost_segment_is_repeated_in_the_whole_tensor(tmp_path, message_type, se
 
 
 @pytest.mark.parametrize(
-    ("message_type", "settings", "is_silent", "lost_count"),
+    ("message_type", "settings", "is_silent"),
     [
-        (ForwardSegment, KEPT, True, 0),
-        (BackwardSegment, KEPT, True, 0),
-        (ForwardSegment, ALL, True, 0),
-        (BackwardSegment, ALL, False, 0),
-        (BackwardSegment, ALL, True, 3),  # It has acknowledged the whole gradient, and no connection closes.
+        (ForwardSegment, KEPT, True),
+        (BackwardSegment, KEPT, True),
+        (ForwardSegment, ALL, True),
+        (BackwardSegment, ALL, False),
+        (BackwardSegment, ALL, True),  # It has acknowledged the whole gradient, and no connection closes.
     ],
 )
-def test_failure_between_segments_loses_only_an_acknowledged_gradient(
-    tmp_path, message_type, settings, is_silent, lost_count
-):
+def test_failure_between_segments_costs_no_stage_the_batch(tmp_path, message_type, settings, is_silent):
     network = Network(tmp_path, [1, 1, 2, 1], 1, **settings)
     for node in network.stages[2]:
 
@@ -96,8 +94,29 @@ def test_failure_between_segments_loses_only_an_acknowledged_gradient(
         last.apply_effects(last.machine.handle_disconnection(node.node_id, network.now))
 
     network.run_until(timeout_s=60.0)
-    assert network.list_saved_batches() == [[]] * lost_count + [[0]] * (4 - lost_count)
+    assert network.list_saved_batches() == [[0]] * 4
     assert_no_open_pass(network)
+
+
+def test_batch_is_saved_in_all_stages_or_none_after_a_silent_failure_between_segments(tmp_path):
+    network = Network(tmp_path, [1, 1, 2, 1], 1, **ALL)
+    for node in network.stages[2]:
+
+        def fail_once(contact, message, node=node):
+            is_due = isinstance(message, BackwardSegment) and message.segment_index == 1
+            if is_due and all(item.is_alive for item in network.stages[2]):
+                network.kill_node(node)
+            return message
+
+        node.intercept = fail_once
+    network.run_until(timeout_s=60.0)
+    assert network.list_saved_batches() in ([[0]] * 4, [[]] * 4)
+
+
+def test_healthy_predecessor_gets_one_check_and_no_gradient_is_sent_twice(tmp_path):
+    network = Network(tmp_path, [1, 1, 1], 1, **ALL)
+    network.run_until(timeout_s=60.0)
+    assert (network.message_counts["CheckHop"], network.message_counts["Backward"]) == (1, 2)
 
 
 @pytest.mark.parametrize("message_type", [ForwardSegment, BackwardSegment])

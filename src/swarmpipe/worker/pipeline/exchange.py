@@ -183,7 +183,7 @@ class Exchange:
         self._extend_deadline(open_hop)
         if open_hop.phase is Phase.AWAITING:
             successor, on_result = open_hop.successors[-1], partial(handle_result, open_hop.send_time)
-            state.check_hop(successor.contact, open_hop, on_result, successor.timeout_s)
+            state.check_hop(successor.contact, open_hop.batch_id, on_result, successor.timeout_s)
 
     def _queue_for_routing(self, open_hop: OpenHop) -> None:
         self._state.set_phase(open_hop, Phase.ROUTING)
@@ -238,7 +238,7 @@ class Exchange:
         if isinstance(reply, UnavailableError):
             on_result = partial(self._handle_late_ack, open_hop, successor, message, send_time)
             if open_hop.phase is Phase.SENDING:
-                state.check_hop(successor.contact, open_hop, on_result)
+                state.check_hop(successor.contact, open_hop.batch_id, on_result)
             else:
                 successor.send_times.remove(send_time)
             return
@@ -315,7 +315,7 @@ class Exchange:
 
         if earlier and not open_hop.is_repaired and state.replica.will_be_fresh(open_hop.hop.version):
             open_hop.successors, earlier_successor = earlier, earlier[-1]
-            state.check_hop(earlier_successor.contact, open_hop, handle_result)
+            state.check_hop(earlier_successor.contact, open_hop.batch_id, handle_result)
         else:
             state.drop_hop(open_hop, "lost_downstream" if abort.is_failure else "dropped_downstream", abort.is_failure)
 
@@ -366,7 +366,7 @@ class Exchange:
                 self.send_activation(open_hop)
 
         state.set_phase(open_hop, Phase.CHECKING)
-        state.check_hop(original.contact, open_hop, handle_check)
+        state.check_hop(original.contact, open_hop.batch_id, handle_check)
 
     def _postpone_repair(self, open_hop: OpenHop) -> None:
         """Await the original successor again. It may answer before the retry, or become silent to its supervisor."""

@@ -1,6 +1,8 @@
 """Returns each gradient to the predecessor or, if that fails, to the node before it, which starts a repair."""
 
+import math
 from collections import deque
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -19,10 +21,21 @@ RETAINED_GRADIENT_COUNT = 4
 Attempts = list[tuple[Contact, Backward]]
 
 
+@dataclass(eq=False, slots=True)
+class ReturnedGradient:
+    """An acknowledged gradient, which the predecessor may not have passed on yet."""
+
+    batch_id: int
+    contacts: list[Contact]  # the predecessor, then its predecessor
+    message: Backward
+    ack_time: float
+    check_time: float = math.inf  # of the next CheckHop to the predecessor
+
+
 class GradientSender:
     def __init__(self, state: PipelineState) -> None:
         self._state = state
-        self._returned: deque[tuple[list[Contact], Backward]] = deque(maxlen=RETAINED_GRADIENT_COUNT)
+        self._returned: deque[ReturnedGradient] = deque(maxlen=RETAINED_GRADIENT_COUNT)
         self._undelivered: dict[OpenHop, Backward] = {}  # These hops are closed, and wait for their retry_time.
         self._latency = DurationAverage(state.initial_latency_s)
 
@@ -47,9 +60,8 @@ class GradientSender:
 
     def resend_gradients(self, predecessor_id: int) -> None:
         """A predecessor that has disconnected may have lost gradients in its queue, so its own one gets them."""
-        for contacts, message in [item for item in self._returned if item[0][0].node_id == predecessor_id]:
-            self._returned.remove((contacts, message))
-            self._state.effects += [Send(contact, message) for contact in contacts[1:]]
+        for returned in [item for item in self._returned if item.contacts[0].node_id == predecessor_id]:
+            self._resend_gradient(returned)
 
     def retry_gradients(self) -> None:
         """A stall or a partition can end while the earlier stages still hold the microbatch."""
@@ -59,6 +71,36 @@ class GradientSender:
             else:
                 del self._undelivered[open_hop]
                 self._check_receiver(open_hop, [(contact, message) for contact in open_hop.return_contacts], 0)
+        for returned in self._returned:
+            if self._state.now < returned.check_time:
+                self._state.request_tick(returned.check_time)
+            else:
+                self._check_predecessor(returned)
+
+    def _retain_gradient(self, open_hop: OpenHop, message: Backward, receiver: Contact) -> None:
+        """A silent failure closes no connection, so a predecessor is checked until its long backward pass has ended."""
+        returned = ReturnedGradient(open_hop.batch_id, open_hop.return_contacts, message, self._state.now)
+        self._returned.append(returned)
+        if self._state.config.pipeline.has_long_passes and receiver in returned.contacts[:-1]:
+            self._schedule_check(returned)
+
+    def _schedule_check(self, returned: ReturnedGradient) -> None:
+        returned.check_time = self._state.now + max(MIN_TIMEOUT_S, self._state.now - returned.ack_time)
+        self._state.request_tick(returned.check_time)
+
+    def _check_predecessor(self, returned: ReturnedGradient) -> None:
+        def handle_result(result: CheckResult) -> None:
+            if result == "complete":
+                self._schedule_check(returned)
+            elif result == "unknown" and returned in self._returned:
+                self._resend_gradient(returned)
+
+        returned.check_time = math.inf
+        self._state.check_hop(returned.contacts[0], returned.batch_id, handle_result)
+
+    def _resend_gradient(self, returned: ReturnedGradient) -> None:
+        self._returned.remove(returned)
+        self._state.effects += [Send(contact, returned.message) for contact in returned.contacts[1:]]
 
     def _send_gradient(self, open_hop: OpenHop, attempts: Attempts, send_count: int = 1) -> None:
         state, send_time, backlog_s = self._state, self._state.now, self._state.replica.get_upload_backlog_s()
@@ -69,7 +111,7 @@ class GradientSender:
         def handle_reply(error: UnavailableError | None) -> None:
             if error is None:
                 self._latency.add(state.now - send_time)
-                self._returned.append((open_hop.return_contacts, attempts[-1][1]))
+                self._retain_gradient(open_hop, attempts[-1][1], contact)
                 state.statistics.link_time.add(max(0.0, state.now - send_time - upload_s))
                 self._close_hop(open_hop)
             elif not message.segment_index and send_count < MAX_SEND_ATTEMPTS:
@@ -99,7 +141,7 @@ class GradientSender:
             else:
                 self._send_gradient(open_hop, attempts[1:])
 
-        self._state.check_hop(contact, open_hop, handle_result)
+        self._state.check_hop(contact, open_hop.batch_id, handle_result)
 
     def _close_hop(self, open_hop: OpenHop) -> None:
         if open_hop.phase is not Phase.CLOSED:

@@ -124,7 +124,7 @@ class PipelineState:
         self.wake_time = min(self.wake_time, due_time)
 
     def check_hop(
-        self, contact: Contact, open_hop: OpenHop, on_result: Callable[[CheckResult], None], min_timeout_s: float = 0.0
+        self, contact: Contact, batch_id: int, on_result: Callable[[CheckResult], None], min_timeout_s: float = 0.0
     ) -> None:
         """Ask contact whether it holds the microbatch. on_result gets HopStatus.state, or "unknown" without a reply."""
 
@@ -132,7 +132,7 @@ class PipelineState:
             on_result(reply.state if isinstance(reply, HopStatus) else "unknown")
 
         timeout_s = max(min_timeout_s, CHECK_TIMEOUT_FRACTION * self.config.membership.heartbeat_timeout_s)
-        self.effects.append(Call(contact, CheckHop(open_hop.batch_id), HopStatus, timeout_s, handle_reply))
+        self.effects.append(Call(contact, CheckHop(batch_id), HopStatus, timeout_s, handle_reply))
 
     def schedule_retry(self, open_hop: OpenHop) -> bool:
         """Set retry_time with exponential backoff. Return False if the hop is stale or has no attempt left."""

@@ -41,5 +41,4 @@ This fix alone gave 9.2% with seed 2. The goodput did not measurably rise. In se
 
 **Tests.** `tests/worker/test_repair.py`, `test_hop_that_a_substitute_has_taken_costs_no_other_hop_of_its_update`, `test_node_learns_which_batch_of_its_refused_update_is_taken`.
 
-**What remains.** A replica that restarts and registers again before a gradient arrives has a session but not the hop, so it gets no substitute. A substitute that fails after its grant gets none either.
-The last stage still drops the claims that are open when its supervisor fails: about 300 microbatches in `20b` (projected).
+**What remains.** A substitute that fails after its grant gets no second one. [Restarted replicas](0.6-restarted-replica-gets-no-substitute.md) and [open claims](0.6-open-claims-lost-at-a-failover.md) were fixed later.

@@ -14,9 +14,11 @@ from swarmpipe.testbed.simulation.search import create_pool
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_drain_cases import (
     count_resolved_hops,
+    count_unresolved_hops,
     pause_with_unsaved_hops,
     start_drain,
     wait_for_exit,
+    wait_for_unsaved_update,
 )
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
@@ -50,6 +52,17 @@ def test_drain_during_a_pause_loses_no_hop(tmp_path):
         case.wait_for_steps(4)
         hop_count = worker.get_progress().hop_count
     assert count_resolved_hops(case, machine)[0] == hop_count
+
+
+@mark_open("only a worker's disk and its supervisor's memory have an unresolved submission")
+def test_hops_of_a_worker_that_never_returns_are_counted_after_its_supervisor_has_crashed(tmp_path):
+    with start_honest_case(tmp_path, {"audit_rate": 0}) as case:
+        machine = wait_for_unsaved_update(case)
+        case.world.kill_machine(machine, is_silent=False)
+        case.world.kill_machine(coordinator := case.world.coordinators[0], is_silent=False)
+        case.world.start_machine(coordinator)
+        hop_count = count_unresolved_hops(case, machine)
+    assert hop_count == 0
 
 
 @pytest.mark.known_bug

@@ -14,3 +14,6 @@ those that no cutoff needs: in seed 9200002 they took 5.6 s, while the awaited g
 **Cost.** Of about 3,600 backward passes in those runs, 79 were dropped as stale instead of 57; a factor of 1.0 dropped 101. The rest of a step is real queueing, and seeds 9300352 and 9300535 meet the bound in only a few steps.
 
 **Test.** `tests/worker/test_return_time.py`, and all eight seeds in `tests/testbed/test_simulation.py`, with unchanged bounds.
+
+**It returned with seed 9300535,** when new messages shifted the draws. The window grows towards the critical batch, here from 6 to 11 microbatches, on the assumption that a step has one window. At `max_staleness=1` it has two, so that bound is now halved.
+Of seven draws of that scenario, two had failed the bound and none does now, but those two first meet it after 91 and 116 s of 140 (simulated). The margin stays small. The effect on the goodput at that setting was not measured.

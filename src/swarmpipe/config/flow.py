@@ -49,6 +49,7 @@ def get_window_size(
     Chunks keep a stage busy with shorter queues, so they divide that bound; journal/half-the-time.md.
     A round trip then lasts about a step, in which the uplinks carry no hops for step_upload_s.
     The core_wait_share of those times, which replicas wait for shared cores, is such a queue too.
+    With max_staleness=1, each cutoff waits for the slowest round trip, so a step has about two windows.
     """
     path_s = service_s / config.pipeline.sequence_chunk_count
     queue_factor = config.pipeline.queue_factor or (1 if config.pipeline.sequence_chunk_count > 1 else 2)
@@ -57,4 +58,5 @@ def get_window_size(
     free_s = min(FREE_ROUND_TRIP_STEPS * interval_s, path_s + link_s + FREE_QUEUE_STEPS * interval_s)
     min_size = capacity * max((1 - core_wait_share) * (path_s + link_s) - step_upload_s, free_s)
     critical_size = get_critical_batch_tokens(config, token_count) / config.microbatch_tokens
+    critical_size /= 2 if config.pipeline.max_staleness == 1 else 1
     return min(full_size, max(min_size, critical_size / config.pipeline.sequence_chunk_count))

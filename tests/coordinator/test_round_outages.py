@@ -1,13 +1,17 @@
 """The failure of some replicas during a round costs the others neither their tiles nor their duties."""
 
+import math
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
+from swarmpipe.coordinator.audit.tile_replays import TileReplays
+from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, Verdict
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.protocol.session_messages import TilesMissing
+from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport, TilesMissing, TilesProven
 from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
-from tests.coordinator.test_tile_replays import SUBJECT_ID, intercept_assignments, list_aggregator_ids
+from tests.coordinator.test_tile_replays import SUBJECT_ID, intercept_assignments, lengthen_rounds, list_aggregator_ids
 
 ABSENT_IDS = range(112, 116)
 
@@ -83,3 +87,74 @@ def test_auditor_that_lacks_only_the_tiles_of_a_departed_aggregator_keeps_its_re
     stage.prepare_record(timeout_s=0.2)
     assert "proven_s" in stage.supervisor.saver.round.phase_times
     assert (REFEREE_ID in dict(assignments)) == (not has_departed)
+
+
+def test_replay_of_a_departed_auditor_goes_to_one_other_peer_and_then_to_the_referee(stage):
+    assignments = intercept_assignments(stage)
+    start_round(stage)
+    task_id, verifier_ids = assignments[0][1].task_id, []
+    for _ in range(3):
+        verifier_ids.append([node_id for node_id, item in assignments if item.task_id == task_id][-1])
+        stage.supervisor.roster.remove_member(verifier_ids[-1], "disconnected")
+        stage.prepare_record(timeout_s=0.01)
+    assert len(set(verifier_ids)) == 3 and verifier_ids.index(REFEREE_ID) == 2
+
+
+def test_silent_replica_is_not_drawn_to_replace_an_auditor(stage):
+    assignments = intercept_assignments(stage)
+    start_round(stage)
+    first_count, auditor_id = len(assignments), assignments[0][0]
+    reachable_id = max(stage.members.keys() - {auditor_id})
+    for node_id, member in stage.supervisor.members.items():
+        member.is_silent = node_id not in (SUBJECT_ID, reachable_id)
+    stage.supervisor.roster.remove_member(auditor_id, "silent")
+    assert set(dict(assignments[first_count:])) == {reachable_id}
+
+
+def delay_replays(stage, monkeypatch, get_duration_s):
+    """Each attempt passes after get_duration_s(verifier id, subject id). Its bytes would allow much longer."""
+    lengthen_rounds(monkeypatch)
+    count_upload_bytes = TileReplays._count_upload_bytes
+    monkeypatch.setattr(TileReplays, "_count_upload_bytes", lambda *arguments: 1e5 * count_upload_bytes(*arguments))
+    delayed, deliver_message, tick = [], stage._deliver_message, stage.supervisor.tick
+    for member in stage.members.values():
+        member.create_heartbeat = lambda: Heartbeat(
+            stage.state.step, 0.1, 0.0, True, [], PipelineReport(upload_rate=1e6)
+        )
+
+    def delay_assignment(node_id, message):
+        if not isinstance(message, AuditAssignment):
+            return deliver_message(node_id, message)
+        return delayed.append((stage.context.now + get_duration_s(node_id, message.task.node_id), node_id, message))
+
+    def tick_after_deliveries():
+        for item in [item for item in delayed if item[0] <= stage.context.now]:
+            delayed.remove(item)
+            if item[1] == REFEREE_ID:
+                stage.supervisor.audits.handle(REFEREE_ID, AuditReport(item[2].task_id, 1, Verdict("passed")))
+            else:
+                deliver_message(*item[1:])
+        tick()
+
+    stage._deliver_message, stage.supervisor.tick = delay_assignment, tick_after_deliveries
+
+
+def test_referee_has_as_much_time_as_the_auditor_that_ignored_a_replay(stage, monkeypatch):
+    def get_duration_s(verifier_id, subject_id):
+        return 8.0 if verifier_id == REFEREE_ID else math.inf if subject_id == SUBJECT_ID else 5.0
+
+    delay_replays(stage, monkeypatch, get_duration_s)
+    assert list_aggregator_ids(stage.save_steps()[0]) == stage.members.keys() and stage.list_offenses() == set()
+
+
+@pytest.mark.parametrize(("absent_ids", "is_saved"), [(ABSENT_IDS, True), ([], False)])
+def test_aggregator_gets_the_time_to_serve_the_inputs_of_absent_contributors(stage, monkeypatch, absent_ids, is_saved):
+    monkeypatch.setattr("swarmpipe.coordinator.supervisor.round_plan.prefers_sketches", lambda *_: True)
+    delay_replays(stage, monkeypatch, lambda _, subject_id: 13.0 if subject_id == SUBJECT_ID else 5.0)
+    member, proofs = stage.members[SUBJECT_ID], []
+    send = member.send
+    member.send = lambda message: proofs.append(message) if isinstance(message, TilesProven) else send(message)
+    start_round(stage)
+    partition_members(stage, absent_ids)
+    send(replace(proofs[0], opened_count=len(ABSENT_IDS)))
+    assert (SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])) == is_saved

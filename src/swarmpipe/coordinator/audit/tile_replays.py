@@ -4,6 +4,7 @@ A tile's auditor keeps the state that it computes, which is the second copy. In 
 gets a seed for its statements, and auditors only once it has committed to its proofs.
 """
 
+import itertools
 import math
 import statistics
 from collections import defaultdict
@@ -44,8 +45,8 @@ from swarmpipe.verification.round_rules import get_exact_root, is_planned, read_
 
 MIN_OUTLIER_COUNT = 2  # of replays
 OUTLIER_RATIO = 2  # of an overdue attempt or proof to the median one
-OPENED_PERIOD = 20  # An attempt has the time to download at most one in this many inputs.
-MAX_STRAGGLER_SHARE = 1 / 8  # of a stage. So few tiles get three median attempts in all, scaled by their bytes.
+OPENED_PERIOD = 20  # An attempt has the time to download one in this many inputs, and those of absent contributors.
+MAX_STRAGGLER_SHARE = 1 / 8  # of a stage. An attempt for so few tiles gets two median ones, scaled by its bytes.
 REFEREE_GRACE_S = 3 * GRACE_S  # A slow attempt costs less than an omitted tile.
 
 
@@ -77,6 +78,7 @@ class Replay(Check):
         self.statements = {get_replay_id(signed): signed for signed in statements}  # without a pass, by task id
         self.transfer_s = transfer_s  # for the evidence of all the aggregator's tiles, which shares one uplink
         self.first_peer_id = 0
+        self.is_redrawn = False  # Its first auditor has left the round.
         self.is_late = False  # The save has waited for it long after most others.
         if replays.auditors:  # Each replica then audits some tiles of every aggregator.
             self.max_task_count = math.inf
@@ -95,7 +97,7 @@ class Replay(Check):
         return self._task_ids
 
     def list_peers(self, members: Collection[Member]) -> Collection[Member]:
-        return [self._auditor] if self._auditor else self._replays.replicas.values()
+        return [self._auditor] if self._auditor else self._replays.list_reachable_replicas()
 
     def complete_assignment(self, assignment: AuditAssignment, verifier_id: int) -> Iterable[AuditAssignment]:
         self.first_peer_id = self.first_peer_id or self.peer_id
@@ -109,6 +111,16 @@ class Replay(Check):
         if self.peer_id and self.statements:
             self._replays.stage.send(self.peer_id, ReplayCancelled(self.task_id))
         self.peer_id = 0
+
+    def redraw_peer(self) -> None:
+        """The next peer needs the parent states, which a fixed one had."""
+        replays = self._replays
+        if self._auditor:
+            self.transfer_s += replays.get_state_transfer_s(self.statements.values())
+        self.cancel_peer()
+        self._auditor, self.has_fixed_peer, self.first_peer_id, self.is_redrawn = None, False, 0, True
+        replays.table.end_attempt(self)
+        replays.table.start_attempts(self.node_id)
 
     def read_result(self, sender_id: int, report: AuditReport) -> Event | None:
         stage, log, is_peer = self._replays.stage, self._replays.log, sender_id != REFEREE_ID
@@ -195,6 +207,18 @@ class TileReplays:
         is_proven = aggregator_id not in self._challenges
         return is_proven and not any(replay.statements for replay in self._replays[aggregator_id])
 
+    def list_reachable_replicas(self) -> list[Member]:
+        return [member for member in self.replicas.values() if member.is_reachable]
+
+    def replace_auditor(self, node_id: int) -> None:
+        """Draw another peer for each replay of a departed one, once. An outage would otherwise overload the referees.
+
+        A subject cannot make its auditor leave, so this is no second draw that it could choose.
+        """
+        for replay in itertools.chain(*self._replays.values()):
+            if replay.verifier_id == node_id and replay.node_id in self.replicas and not replay.is_redrawn:
+                replay.redraw_peer()
+
     def is_contribution(self, signed: Signed, tile_indices: Collection[int]) -> bool:
         """Return whether signed is a planned contribution to one of these tiles. Raises ProtocolError."""
         if (admitted := self.plan.contributors.get(signed.signer_id)) is None:
@@ -231,7 +255,8 @@ class TileReplays:
             self.log.open_check(Origin(ContributionTask(self.stage.stage_index, message.false_sketch)))
         self._proof_durations.append(self.stage.now - self._challenges.pop(node_id).start_s)
         self.proofs.update(zip(challenge.statements, message.proofs, strict=True))
-        opened_count = max(0, min(message.opened_count, len(self.plan.contributors) // OPENED_PERIOD))
+        absent_ids = self.plan.contributors.keys() - {member.node_id for member in self.list_reachable_replicas()}
+        opened_count = max(0, min(message.opened_count, len(self.plan.contributors) // OPENED_PERIOD + len(absent_ids)))
         self._assign_auditors(self.replicas[node_id], challenge.statements, opened_count, challenge.exact_index)
         return list(challenge.statements)
 
@@ -264,6 +289,11 @@ class TileReplays:
         for replay in replays:
             self.table.add_check(replay)
         self.table.start_attempts(subject.node_id)
+
+    def get_state_transfer_s(self, statements: Iterable[Signed]) -> float:
+        tiles = (self.stage.layout.tiles[signed.read(AggregateStatement).tile_index] for signed in statements)
+        sizes = (self._count_upload_bytes(tile, 0, True) - self._count_upload_bytes(tile, 0, False) for tile in tiles)
+        return sum(sizes) / self.upload_rate
 
     def _count_upload_bytes(self, tile: Tile, input_count: int, moves_state: bool) -> float:
         """Return what an aggregator uploads before a tile can pass: its evidence, and publications beside it.
@@ -323,8 +353,7 @@ class TileReplays:
             computing_s = min(pass_s, OUTLIER_RATIO * GRACE_S) if are_few else pass_s
             allowed_s = max(pass_s, replay.transfer_s + computing_s)
             if are_few and pending_count <= MAX_STRAGGLER_SHARE * stage.layout.parameter_count:
-                outlier_s = load_ratio * _get_outlier_s(self.pass_durations)
-                allowed_s = min(allowed_s, outlier_s / (1 + (replay.state != "with_peer")))
+                allowed_s = min(allowed_s, load_ratio * _get_outlier_s(self.pass_durations))
             excess_s = stage.now - replay.start_s - allowed_s
             if replay.node_id not in self.replicas:
                 self.report_omission(replay.node_id)

@@ -256,6 +256,7 @@ class Round:
         if (member := self.replicas.pop(node_id, None)) is None:
             return
         self._lost_ids.append(node_id)
+        self.replays.replace_auditor(node_id)
         stage, phase = self.stage, self.phase
         if isinstance(phase, Aggregating) and node_id in phase.awaited_counts:
             del phase.awaited_counts[node_id]

@@ -9,12 +9,16 @@ from swarmpipe.audit.transitions import INITIAL_STATE, PAUSING_STATES, Event, Op
 
 STATES, EVENTS = get_args(OpenState), get_args(Event)
 EXPECTED_TABLE = """
-.            peer_passed  referee_passed inconclusive failed   unjudged     peer_unserved   unanswered forfeited
-with_peer    passed       with_peer      with_peer    disputed with_referee unserved        held       with_peer
-with_referee passed       passed         with_referee disputed with_referee unserved        held       with_referee
-unserved     unserved     passed         unserved     disputed unserved     unserved        held       unserved
-disputed     disputed     passed         disputed     disputed disputed     disputed        held       disputed
-held         held         passed         held         disputed held         held            held       forfeited
+.              with_peer    with_referee unserved disputed held
+peer_passed    passed       passed       unserved disputed held
+referee_passed with_peer    passed       passed   passed   passed
+inconclusive   with_peer    with_referee unserved disputed held
+failed         disputed     disputed     disputed disputed disputed
+unjudged       with_referee with_referee unserved disputed held
+peer_unserved  unserved     unserved     unserved disputed held
+unanswered     held         held         held     held     held
+forfeited      with_peer    with_referee unserved disputed forfeited
+peer_found     with_peer    with_peer    unserved disputed held
 """
 
 
@@ -30,8 +34,8 @@ def run_events(events):
 @pytest.mark.parametrize(("state", "event"), list(itertools.product(STATES, EVENTS)))
 def test_each_event_in_each_state(state, event):
     header, *rows = map(str.split, EXPECTED_TABLE.strip().splitlines())
-    (row,) = (row for row in rows if row[0] == state)
-    assert get_next_state(state, event) == row[header.index(event)]
+    (row,) = (row for row in rows if row[0] == event)
+    assert get_next_state(state, event) == row[header.index(state)]
 
 
 def test_properties_of_every_sequence_of_events():
@@ -44,7 +48,9 @@ def test_properties_of_every_sequence_of_events():
         if states[-1] == "passed":
             assert last_event in ("peer_passed", "referee_passed"), "no timeout closes a check"
             assert last_event == "referee_passed" or not was_paused, "a late answer goes to a referee"
-        assert "with_peer" not in itertools.dropwhile("with_peer".__eq__, states), "a subject gets one peer"
+        for state, event, next_state in zip(states, events, states[1:], strict=False):
+            if next_state == "with_peer" != state:
+                assert (state, event) == ("with_referee", "peer_found"), "a subject gets one peer"
         if states[-1] in STATES:
             assert (states[-1] in PAUSING_STATES) == was_paused, "only a result ends a pause"
             assert run_events([*events, "unjudged", "referee_passed"])[-1] == "passed", "an answer always releases"

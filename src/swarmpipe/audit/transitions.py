@@ -20,6 +20,7 @@ Event = Literal[
     "inconclusive",  # A pass is sampled for a second replay, or local weights may explain the alarm of a screen.
     "failed",  # An alarm, an auditor's accusation, or the referee's conviction.
     "unjudged",  # No peer is eligible, a peer gave no result, or the referee was unavailable.
+    "peer_found",  # No peer was eligible for a check that still waits for the referee, and now one is.
     "peer_unserved",  # A forger could otherwise continue for a second timeout, or in the referee's queue.
     "unanswered",  # The subject did not serve the referee, or was absent for the duration of an attempt.
     "forfeited",  # The subject has signed a Forfeit.
@@ -42,6 +43,7 @@ TRANSITIONS: dict[OpenState, dict[Event, State]] = {
         "peer_passed": "passed",
         "referee_passed": "passed",
         "failed": "disputed",
+        "peer_found": "with_peer",
         "peer_unserved": "unserved",
         "unanswered": "held",
     },

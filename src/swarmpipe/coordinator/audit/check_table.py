@@ -44,7 +44,7 @@ RETRY_DELAY_S = 1.0  # from the start of a referee's attempt to the next; it dou
 MAX_RETRY_DOUBLINGS = 6
 MAX_TIMEOUT_DOUBLINGS = 2
 REFEREE_SLOT_COUNT = 6  # A stage's further checks wait here, which costs the referees nothing.
-MAX_BACKLOG_STEPS = 6  # A node with more open checks of passes than it submits updates in so many steps gets no work.
+MAX_BACKLOG_STEPS = 6  # A node gets no work while its open checks exceed the updates, or the tiles, of so many steps.
 UNSERVED_OUTCOMES = ("unanswered", "withheld", "missing_step")
 NO_REPORT = Verdict("deferred", "no report")
 
@@ -53,6 +53,7 @@ class Check(abc.ABC):
     kind: ClassVar[Literal["check", "screen", "tile"]]
     max_task_count: float = MAX_OPEN_TASKS  # A peer runs at most this many tasks of the same kind.
     hop_count = 0  # This is what a replay earns. Screens, tiles and contributions are duties, like aggregation.
+    duty_step: int | None = None  # The saved step at which the logged check of a tile or a contribution opened.
 
     def __init__(self, task_id: bytes, task: Task, timeout_s: float, state: OpenState = INITIAL_STATE) -> None:
         self.task_id = task_id
@@ -71,6 +72,7 @@ class Check(abc.ABC):
         self.failure_count = 0  # of the referee's attempts
         self.extension_count = 0  # of the timeouts during which evidence was arriving
         self.is_deferred = False  # It has waited for the referee, whose latest attempt, if any, the lab has failed.
+        self.lacks_peer = False  # No peer was eligible for it, and it has had no attempt since.
         self.has_fixed_peer = False  # It keeps this duty during a dispute, since only it has the parent states.
         self.is_lost = False  # The subject released the evidence in a history that a restore has lost.
 
@@ -145,6 +147,7 @@ class CheckTable:
         self._peers = peers
         self._checks_by_node: dict[int, list[Check]] = {}
         self._attempts: defaultdict[int, dict[Check, None]] = defaultdict(dict)  # the running ones, by verifier id
+        self._running: dict[int, list[Check]] = {}  # the same, by subject id
         self._queues: defaultdict[int, dict[Check, None]] = defaultdict(dict)  # by the id of the awaited verifier
         self._freed_ids: dict[int, None] = {}  # Each of these verifiers has ended an attempt.
         self._barred_ids: dict[int, set[int]] = {}  # by subject id
@@ -156,6 +159,9 @@ class CheckTable:
 
     def list_checks(self, node_id: int) -> Sequence[Check]:
         return self._checks_by_node.get(node_id, ())
+
+    def list_running_checks(self, node_id: int) -> Sequence[Check]:
+        return self._running.get(node_id, ())
 
     def list_subject_ids(self) -> list[int]:
         return list(self._checks_by_node)
@@ -189,9 +195,10 @@ class CheckTable:
             self.barred_ids.update(barred_ids)
         # While the referee defers a subject's checks, their number is the lab's fault.
         states = ("with_peer",) if any(check.is_deferred for check in checks) else ("with_peer", "with_referee")
-        backlog_count = sum(check.hop_count > 0 and check.state in states for check in checks)
-        max_count = MAX_BACKLOG_STEPS * self._stage.config.optimizer.local_steps
-        is_excluded = node_id in barred_ids or backlog_count > max_count
+        backlog = [check for check in checks if check.state in states]
+        update_steps = sum(check.hop_count > 0 for check in backlog) / self._stage.config.optimizer.local_steps
+        duty_steps = len({check.duty_step for check in backlog} - {None})
+        is_excluded = node_id in barred_ids or max(update_steps, duty_steps) > MAX_BACKLOG_STEPS
         (self.excluded_ids.add if is_excluded else self.excluded_ids.discard)(node_id)
 
     def apply_event(self, check: Check, event: Event, verifier_id: int = 0, verdict: Verdict = NO_REPORT) -> None:
@@ -271,7 +278,10 @@ class CheckTable:
             self.start_attempts(node_id)
 
     def start_attempts(self, node_id: int) -> None:
+        has_peers = True
         for check in list(self.list_checks(node_id)):
+            if has_peers and check.lacks_peer and check.state == "with_referee" and not self._is_referee_idle(check):
+                has_peers = self._return_check(check)
             if check.state == "with_referee" and not check.verifier_id and check.pause_s <= self._stage.now:
                 self.apply_event(check, "peer_unserved")
             if not (check.verifier_id or check.is_lost) and check.due_s <= self._stage.now and check.can_start():
@@ -288,6 +298,9 @@ class CheckTable:
             del self._attempts[verifier_id][check]
             if not self._attempts[verifier_id]:
                 del self._attempts[verifier_id]
+            self._running[check.node_id].remove(check)
+            if not self._running[check.node_id]:
+                del self._running[check.node_id]
             self._freed_ids[verifier_id] = None
             check.verifier_id, check.due_s, self._changed_ids[check.node_id] = 0, 0.0, None
 
@@ -306,6 +319,14 @@ class CheckTable:
                 check.due_s = 0.0
         self.refresh_subject(node_id)
 
+    def _return_check(self, check: Check) -> bool:
+        """Give a peer the check that has lacked one. Return False if none is eligible yet."""
+        subject = self._sessions.get_subject(check.node_id)
+        if peer_id := self._select_peer(check, subject) if subject else 0:
+            check.peer_id, check.lacks_peer, check.is_deferred = peer_id, False, False
+            self.apply_event(check, "peer_found")
+        return bool(peer_id)
+
     def _grant_extension(self, check: Check, verdict: Verdict) -> bool:
         """A peer's slow computation uses none of the extensions that the subject has for a slow upload.
 
@@ -323,10 +344,15 @@ class CheckTable:
     def _start_attempt(self, check: Check) -> None:
         stage, subject, accuser_ids = self._stage, self._sessions.get_subject(check.node_id), check.list_accusers()
         if not (subject or accuser_ids):
-            return
+            return None
         verifier_id = REFEREE_ID
         if check.state == "with_peer" and subject:
-            verifier_id = check.peer_id = self._select_peer(check, subject)
+            is_queued = check in self._queues.get(check.peer_id, ()) and self._is_busy(check.peer_id, check)
+            if is_queued and not self._is_referee_idle(check):
+                return None
+            verifier_id = self._select_peer(check, subject)
+            check.lacks_peer = not verifier_id and check.kind == "check"
+            check.peer_id = check.peer_id if check.lacks_peer else verifier_id  # Its return is no second draw.
             if verifier_id and self._is_busy(verifier_id, check) and self._is_referee_idle(check):
                 verifier_id = check.peer_id = 0
             if not verifier_id:
@@ -344,7 +370,8 @@ class CheckTable:
         assignment = self._create_assignment(check, verifier_id, source)
         for message in check.complete_assignment(assignment, verifier_id):
             stage.send(verifier_id, message)
-        self._attempts[verifier_id][check] = None
+        self._attempts[verifier_id][check], check.lacks_peer = None, False
+        self._running.setdefault(check.node_id, []).append(check)
         check.verifier_id, check.source_id = verifier_id, source.node_id if source else check.node_id
         check.is_proxied, check.start_s = bool(assignment.proxy_id), stage.now
         queue_s = MAX_QUEUE_SHARE * assignment.timeout_s if verifier_id == REFEREE_ID else 0.0
@@ -382,7 +409,7 @@ class CheckTable:
 
     def _is_referee_idle(self, check: Check) -> bool:
         """Return whether the referee could take check from a busy peer at once."""
-        has_turn = all(other.verifier_id != REFEREE_ID for other in self.list_checks(check.node_id))
+        has_turn = all(other.verifier_id != REFEREE_ID for other in self.list_running_checks(check.node_id))
         return has_turn and not self._is_busy(REFEREE_ID, check)
 
     def _create_assignment(self, check: Check, verifier_id: int, source: Contact | None) -> AuditAssignment:

@@ -79,6 +79,8 @@ class LoggedCheck(Check):
         self.hop_count = int(isinstance(self.task, ReceiptTask))
         if isinstance(self.task, UpdateTask):
             self.hop_count = len(self.task.statement.read(UpdateHeader).batch_ids)
+        elif not isinstance(self.task, ReceiptTask):
+            self.duty_step = opened.step
         self.forfeit: Signed | None = None
         self._log = log
 
@@ -109,7 +111,7 @@ class LoggedCheck(Check):
         return [node_id for node_id, witness in self.read_witnesses().items() if not witness]
 
     def list_barred_ids(self) -> Iterable[int]:
-        accuser_ids = {self.screener_id, *self.read_witnesses()} - {0} if self.state == "disputed" else ()
+        accuser_ids = {self.screener_id, *self.read_witnesses()} - {0, REFEREE_ID} if self.state == "disputed" else ()
         return [*super().list_barred_ids(), *accuser_ids]
 
     def excludes_peer(self, node_id: int) -> bool:
@@ -124,7 +126,7 @@ class LoggedCheck(Check):
         """
         if self.node_id in self._log.stage.state.convictions:  # The next commit closes its checks.
             return False
-        others = [other for other in self._log.list_checks(self.node_id) if other.verifier_id]
+        others = [other for other in self._log.table.list_running_checks(self.node_id) if other.kind == self.kind]
         if self.state == "with_peer":
             is_free = sum(type(other.task) is type(self.task) for other in others) < UPLOAD_SLOT_COUNT
         else:
@@ -204,7 +206,7 @@ class CheckLog:
         self.forfeiting_ids: set[int] = set()  # The log lacks their forfeits, and will refuse their unsaved updates.
         self.unlogged_checks: dict[LoggedCheck, None] = {}  # The log may lack the present state of these open ones.
         self.admitted_sequences: dict[int, int] = {}  # By node id, this is the highest of all its sessions.
-        self._table = table
+        self.table = table
         self._on_passed = on_passed
         self._results: defaultdict[int, dict[bytes, tuple[LoggedCheck, CheckClosed]]] = defaultdict(dict)  # unlogged
         self._postponed: defaultdict[int, dict[bytes, CheckOpened]] = defaultdict(dict)  # unlogged, by absent subject
@@ -224,7 +226,7 @@ class CheckLog:
             self.adopt_checks(node_id)
         if check := self.checks.get(check_id):
             if state in ("disputed", "held"):
-                self._table.apply_event(check, "failed" if state == "disputed" else "unanswered")
+                self.table.apply_event(check, "failed" if state == "disputed" else "unanswered")
             return check
         opened = CheckOpened(check_id, node_id, self.stage.state.step, sequence, *encode_origin(origin))
         has_moved = self.stage.state.nodes[node_id].stage_index != self.stage.stage_index
@@ -239,10 +241,10 @@ class CheckLog:
         self.adopt_checks(node_id)
         for check in self.list_checks(node_id):
             check.is_unserved = check.is_lost = False  # This may be another copy of the directory.
-        self._table.retry_subject(node_id)
+        self.table.retry_subject(node_id)
 
     def list_checks(self, node_id: int) -> list[LoggedCheck]:
-        return [check for check in self._table.list_checks(node_id) if isinstance(check, LoggedCheck)]
+        return [check for check in self.table.list_checks(node_id) if isinstance(check, LoggedCheck)]
 
     def list_retained_checks(self, node_id: int) -> list[LoggedCheck]:
         """A closed check is included until the log has its result, because a failover would reopen it."""
@@ -270,10 +272,10 @@ class CheckLog:
         if check.peer_id == signed.signer_id:  # Its second replay would test nothing.
             check.peer_id = 0
             if check.verifier_id == signed.signer_id:
-                self._table.end_attempt(check)
+                self.table.end_attempt(check)
         self.unlogged_checks[check] = None
         if event := check.compare_attestations():
-            self._table.apply_event(check, event)
+            self.table.apply_event(check, event)
 
     def handle_forfeit(self, sender_id: int, signed: Signed) -> None:
         forfeit = signed.verify(Forfeit, self.stage.state.nodes[sender_id].public_key)
@@ -281,7 +283,7 @@ class CheckLog:
             raise ProtocolError(f"node {sender_id} sent a forfeit of node {signed.signer_id}")
         if (check := self.checks.get(forfeit.check_id)) and check.node_id == sender_id and check.is_unserved:
             check.forfeit = signed
-            self._table.apply_event(check, "forfeited")
+            self.table.apply_event(check, "forfeited")
 
     def close_check(self, check: LoggedCheck, verdict: Verdict) -> None:
         stage, node_id = self.stage, check.node_id
@@ -330,7 +332,7 @@ class CheckLog:
                     self._remove_check(check)
             if not is_idle:
                 self.adopt_checks(node_id)
-            self._table.refresh_subject(node_id)
+            self.table.refresh_subject(node_id)
 
     def adopt_checks(self, node_id: int) -> None:
         """Take over a node's open checks, whichever supervisor opened them, and a member's postponed ones."""
@@ -350,7 +352,7 @@ class CheckLog:
 
     def is_subject(self, node_id: int) -> bool:
         """Return whether the node belongs to this stage, or has a check here."""
-        has_checks = self._table.list_checks(node_id) or node_id in self._results or node_id in self._postponed
+        has_checks = self.table.list_checks(node_id) or node_id in self._results or node_id in self._postponed
         return bool(has_checks) or self.stage.state.nodes[node_id].stage_index == self.stage.stage_index
 
     def list_subject_ids(self) -> list[int]:
@@ -362,7 +364,7 @@ class CheckLog:
             if node_id in ledger.audited_ids or ledger.get_balance(node_id).postponed_checks
         )
         logged_ids = filter(self.is_subject, ledger.active_subject_ids)
-        return sorted({*self._table.list_subject_ids(), *self._results, *self._postponed, *connected_ids, *logged_ids})
+        return sorted({*self.table.list_subject_ids(), *self._results, *self._postponed, *connected_ids, *logged_ids})
 
     def iterate_unlogged_events(self) -> Iterator[CheckEvent]:
         for postponed in self._postponed.values():
@@ -406,13 +408,13 @@ class CheckLog:
     def _add_check(self, check: LoggedCheck) -> None:
         if check.task_id not in self.checks and not self._has_result(check.node_id, check.task_id):
             self.checks[check.task_id], self.unlogged_checks[check] = check, None
-            self._table.add_check(check)
+            self.table.add_check(check)
             self.changed_ids.add(check.node_id)
 
     def _remove_check(self, check: LoggedCheck) -> None:
         del self.checks[check.task_id]
         self.unlogged_checks.pop(check, None)
-        self._table.remove_check(check)
+        self.table.remove_check(check)
         self.changed_ids.add(check.node_id)
 
     def _can_postpone(self, opened: CheckOpened) -> bool:

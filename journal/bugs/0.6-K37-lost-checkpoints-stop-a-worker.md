@@ -23,6 +23,6 @@ On 0.6.0, the first one exited, and 28 credits stayed held (measured, one run ea
 - Its invite is revoked, so it may read no weights.
 - The directory is a copy from before the checked update. Its hop records, offsets and tensors were only in the later copy, since neighbours release theirs within a few steps. No download exists, and [a forger could claim the same](leads-5-older-directory-voids-credit.md).
 
-All three are expected failures in `tests/known_bugs/test_stuck_credit.py`.
+[A later fix](0.6-K37-worker-exits-at-each-start.md) pays the revoked worker, and ends the exits.
 
 **Review.** In a real lab with two referees and a bucket, four workers were wiped in turn, two of them while one referee was dead. They downloaded 21 steps, none exited, and the finish held no credit. A forger that was wiped before its verdict was flagged after its return (one run).

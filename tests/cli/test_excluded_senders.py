@@ -30,7 +30,7 @@ from tests.transport.test_time_shares import connect_anonymously
 
 pytestmark = pytest.mark.swarm
 
-SUPERVISOR_NAMES = {"Register", "GetCredit"}
+SUPERVISOR_NAMES = {"Register", "GetCredit", "FetchCheckedStep"}
 VOLUNTEER_NAMES = {"JoinRequest", "DescribeRun", "GetNodeAccount", "FileAppeal", "ManageAccount"}
 # By receiver: what an ordinary worker may send, among others; what an excluded one may send; and an anonymous sender.
 EXPECTED_NAMES = {

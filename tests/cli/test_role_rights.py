@@ -26,9 +26,9 @@ ADMIN_NAMES = """
     PrepareSnapshot ReadPrepared SealLabSettings
 """
 WORKER_NAMES = """
-    AbandonUpdate AccusationRepeated CheckForfeited Claim ClaimRepair DocumentMissing FetchChunks GetCredit GetSources
-    Heartbeat Leave PeersReached ProbeWorkerPort Publish Register ReleaseHop RequestLeases StatesHeld StepStored
-    StorageProof SubmitUpdate TilesAggregated TilesMissing TilesProven
+    AbandonUpdate AccusationRepeated CheckForfeited Claim ClaimRepair DocumentMissing EvidenceLost FetchCheckedStep
+    FetchChunks GetCredit GetSources Heartbeat Leave PeersReached ProbeWorkerPort Publish Register ReleaseHop
+    RequestLeases StatesHeld StepStored StorageProof SubmitUpdate TilesAggregated TilesMissing TilesProven
 """
 PORTAL_NAMES = "GetPublicView RequestInvite"
 ADMITTED_NAMES = {

@@ -9,7 +9,6 @@ import pytest
 from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.stored_steps import MissingStepError
-from swarmpipe.runlog.entries import InviteRevoked
 from tests.cli.commands import run_command
 from tests.cli.deployment import Deployment
 from tests.known_bugs.marks import mark_open, require_setup
@@ -57,19 +56,16 @@ def test_lossy_restore_leaves_no_honest_credit_held(tmp_path):
 
 
 @pytest.mark.known_bug
-@pytest.mark.parametrize("fault", ["older directory", "released step", "revoked invite"])
-@mark_open("K37: nobody has the evidence or the step, or the worker may read no weights")
+@pytest.mark.parametrize("fault", ["older directory", "released step"])
+@mark_open("K37: nobody has the evidence or the step, and a forger could claim the same")
 def test_worker_that_cannot_download_what_its_check_needs_is_paid(tmp_path, monkeypatch, fault):
     with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}, has_trusted_invite=False) as case:
         errors = record_exits(case, machine := delete_checkpoints(case))
         case.wait_for_steps(10)
         if fault == "older directory":  # It is from before the first update.
             shutil.rmtree(machine.directory / "evidence")
-        elif fault == "released step":
-            monkeypatch.setattr(StageCopy, "load_step", mock.AsyncMock(side_effect=MissingStepError("released")))
         else:
-            machine.is_revoked = True
-            case.operate_run(InviteRevoked(case.get_node(machine).invite_id))
+            monkeypatch.setattr(StageCopy, "load_step", mock.AsyncMock(side_effect=MissingStepError("released")))
         case.world.start_machine(machine)
         case.advance_time(90.0)
     assert (errors, case.state.ledger.get_balance(case.get_node(machine).node_id).has_overdue_check) == ([], False)

@@ -12,7 +12,10 @@ from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication import joiner_budget
 from swarmpipe.replication.checkpoints import get_checkpoint_directory
 from swarmpipe.replication.stored_steps import MissingStepError
+from swarmpipe.runlog.entries import InviteRevoked
 from swarmpipe.runtime.errors import UnavailableError
+from swarmpipe.testbed import history
+from swarmpipe.testbed.checker.check import examine_run
 from tests.ledger.run_log import RunLog, open_check
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_absent_subjects import move_nodes
@@ -82,9 +85,58 @@ def test_referee_rebuilds_only_the_steps_that_a_check_of_the_requester_can_need(
     log.record_checks(open_check(100, 1))
     summary = StepSummary(0, 0.0, b"", root := bytes(32))
     stage = mock.AsyncMock(**{"read_summaries.return_value": [summary], "load_step.return_value": mock.Mock()})
-    open_snapshot = CheckedSteps(log.state, [stage]).open_snapshot
+    open_snapshot = CheckedSteps(log.state, [stage], mock.Mock()).open_snapshot
     assert asyncio.run(open_snapshot(100, root))
     for arguments in ((101, root), (100, b"x" * 32)):
         with pytest.raises(UnavailableError, match="no open check"):
             asyncio.run(open_snapshot(*arguments))
     stage.load_step.assert_awaited_once_with(0)
+
+
+def test_requests_for_digests_alone_rebuild_no_more_steps_than_a_worker_may_download(tmp_path):
+    log = RunLog(tmp_path, list("ab"))
+    log.save_step()
+    log.save_step()
+    log.record_checks(open_check(100, 1))
+    summaries = [StepSummary(step, 0.0, b"", bytes([step]) * 32) for step in range(3)]
+    stage = mock.AsyncMock(**{"read_summaries.return_value": summaries, "load_step.return_value": mock.Mock()})
+    stage.layout.stage_index, budget = 0, joiner_budget.JoinerBudget(log.state, [1000])
+    open_snapshot = CheckedSteps(log.state, [stage], budget).open_snapshot
+    assert all(asyncio.run(open_snapshot(100, summaries[index].weights_root)) for index in (0, 1, 0))
+    with pytest.raises(UnavailableError, match="has rebuilt"):
+        asyncio.run(open_snapshot(100, summaries[2].weights_root))
+    budget.record_time(1e9)
+    assert asyncio.run(open_snapshot(100, summaries[2].weights_root)) and stage.load_step.await_count == 3
+
+
+def test_revoked_worker_downloads_what_its_check_needs_and_is_paid(tmp_path):
+    with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}, has_trusted_invite=False) as case:
+        errors = record_exits(case, machine := delete_checkpoints(case))
+        case.wait_for_steps(10)
+        machine.is_revoked = True
+        case.operate_run(InviteRevoked(case.get_node(machine).invite_id))
+        case.world.start_machine(machine)
+        case.wait_until(lambda: errors, lambda: "the exit", 90.0)
+    assert ["was revoked" in error for error in errors] == [True] and not case.get_credit(machine).open_audit_count
+
+
+@pytest.mark.parametrize("fault", ["older directory", "released step"])
+def test_worker_that_cannot_answer_exits_once_and_then_earns_new_credit(tmp_path, monkeypatch, fault):
+    with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}, has_trusted_invite=False) as case:
+        errors = record_exits(case, machine := delete_checkpoints(case))
+        case.wait_for_steps(10)
+        if fault == "older directory":
+            shutil.rmtree(machine.directory / "evidence")
+        else:
+            monkeypatch.setattr(StageCopy, "load_step", mock.AsyncMock(side_effect=MissingStepError("released")))
+        credit = case.get_credit(machine)
+        case.world.start_machine(machine)
+        case.wait_until(lambda: errors, lambda: "the exit", 90.0)
+        case.world.start_machine(machine)
+        case.wait_until(lambda: case.get_credit(machine).pending > credit.pending, lambda: "new credit", 120.0)
+        case.finish_run()
+        history.append_history(tmp_path, "stopped", seconds=case.world.scheduler.now)
+        assert examine_run(tmp_path).list_violations() == []
+    final_credit = case.get_credit(machine)
+    assert len(errors) == 1 and final_credit.final > credit.final and not final_credit.void
+    assert final_credit.held == credit.held > 0

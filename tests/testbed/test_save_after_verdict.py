@@ -160,6 +160,24 @@ def test_checker_reports_a_step_between_a_stored_verdict_and_its_flag(tmp_path, 
     assert f"steps [{step + 1}] were saved between the stored verdict" in violation
 
 
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_forger_whose_verdict_lacks_its_evidence_is_not_compensated(tmp_path, monkeypatch, is_lost):
+    with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
+        crash_referee_after_verdict(case, monkeypatch, has_evidence=False)
+        monkeypatch.setattr("swarmpipe.referee.verdicts.list_convictions", lambda *_: {})
+        case.remove_machines([machine for machine in case.world.workers if machine.node.cheat])
+        case.restart_machines(case.world.referees)
+        case.wait_for_steps(2)
+        if is_lost:
+            monkeypatch.setattr(save_delays, "VERDICTS_PREFIX", "absent/")
+        (node_id,) = case.list_cheater_ids()
+        credit = case.state.ledger.get_credit(node_id).held
+        entry = CreditCompensated([node_id], True, "outage", 0.0, credit)
+        task = case.world.scheduler.environment.create_task(operate_run(case.world, entry))
+        case.wait_until(task.done, lambda: "the reply")
+        assert credit and task.result() and not case.state.ledger.get_balance(node_id).totals.compensated
+
+
 def list_late_verdicts(events):
     """events has the name, time and fields of each event, besides the saves of steps 1 and 2 at 15 s and 45 s."""
     saves = [(name, 30.0 * step - 15, {"step": step}) for step in (1, 2) for name in ("step_proposed", "step_saved")]

@@ -56,7 +56,7 @@ class NodeHistory(msgspec.Struct, array_like=True):
     open_steps: dict[bytes, int] = {}  # the step that recorded each open check
     imported_credit: int = 0  # what an earlier release's rules had earned it
     imported_held_credit: int = 0  # the part that only a compensation can pay
-    lost_steps: dict[bytes, int] = {}  # by open check: the step of a lossy restore, after which it holds no new credit
+    lost_steps: dict[bytes, int] = {}  # by open check: the step of its detachment, after which it holds no new credit
     # The next two count units of 1 / PRICE_SCALE.
     hop_amount: int = 0
     audit_amount: int = 0
@@ -314,6 +314,8 @@ class CreditRules:
                     self._pay_auditors(event)
             elif isinstance(event, entries.CheckProgress) and event.check_id in node.open_steps:
                 (node.disputed_ids.add if event.is_disputed else node.disputed_ids.discard)(event.check_id)
+                if event.is_detached and event.check_id not in node.lost_steps:
+                    node.lost_steps = {key: node.lost_steps.get(key, self._step) for key in node.open_steps}
             elif isinstance(event, entries.CheckOpened) and event.check_id not in node.checked_sequences:
                 node.checked_sequences[event.check_id] = event.sequence
                 if node.flag_step is None:

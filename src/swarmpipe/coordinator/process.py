@@ -329,6 +329,8 @@ class Coordinator:
             self.events.emit("diverged", step=entry.step, reason=entry.pause_reason)
         elif isinstance(entry, entries.NodesConvicted):
             self.events.emit("convicted", node_ids=[flag.node_id for flag in entry.flags])
+        elif isinstance(entry, entries.FlagOverturned):
+            self.events.emit("overturned", flagged_id=entry.node_id, entry_count=self.state.entry_count)
         for flag in entries.list_flags(entry):
             self.events.emit("flagged", flagged_id=flag.node_id, reason=flag.reason)
 

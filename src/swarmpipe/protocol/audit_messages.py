@@ -143,6 +143,12 @@ class ProxyFetch(Message, frozen=True):
     request: FetchChunks
 
 
+class FetchCheckedStep(Message, frozen=True):
+    """From a worker, even a revoked one, to a coordinator, for a saved step of its open checks. Reply: Chunks."""
+
+    request: FetchChunks
+
+
 class AuditReport(Message, frozen=True):
     task_id: Digest
     stage_index: Count
@@ -172,6 +178,12 @@ class CheckForfeited(Message, frozen=True):
     """From a worker whose owner has chosen --forfeit-audits, for one of RetainEvidence.unserved_ids."""
 
     forfeit: Signed
+
+
+class EvidenceLost(Message, frozen=True):
+    """From a worker whose directory cannot answer these of RetainEvidence.unserved_ids, and that wants to work on."""
+
+    check_ids: list[Digest]
 
 
 class RetainEvidence(Message, frozen=True):

@@ -52,7 +52,7 @@ class StageCache:
         self._changes = changes
         self._node_id = endpoint.credentials.peer.node_id
         self._budget = JoinerBudget(state, [stage.layout.parameter_count for stage in stages])
-        self._checked_steps = CheckedSteps(state, stages)
+        self._checked_steps = CheckedSteps(state, stages, self._budget)
         self._fetch_locks = weakref.WeakValueDictionary[int, asyncio.Lock]()  # by worker id
         endpoint.register(FetchChunks, lambda c, item: self._serve_worker(c.peer.node_id, item), WORKERS, Priority.BULK)
         endpoint.register(

@@ -79,7 +79,8 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
         return [*lines, f"the flag takes effect with step {state.next_step}, and voids all pending credit"]
     if amount := balance.escrow.detached_credit:
         lines.append(
-            f"{amount:,} credits are held by checks from before an upgrade or a restore, which may have no answer; "
+            f"{amount:,} credits are held by checks from before an upgrade or a restore, or whose evidence the worker "
+            "lacks. The latest copy of its directory may release them; "
             "if they stay held, ask the operator to compensate them (`swarmpipe volunteer appeal`)"
         )
     if balance.escrow.holds:

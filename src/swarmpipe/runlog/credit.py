@@ -127,7 +127,7 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
 
     @property
     def has_overdue_hold(self) -> bool:
-        """Unlike has_overdue_check, this omits the checks that a restore has detached."""
+        """Unlike has_overdue_check, this omits the detached checks."""
         return any(check.is_held and key in self.escrow.holds for key, check in self.open_checks.items())
 
     @property
@@ -273,6 +273,8 @@ class Ledger(msgspec.Struct):
                     self._count_check(event, 1)
                 case CheckProgress() if check := balance.open_checks.get(event.check_id):
                     check.state, check.is_held, check.is_disputed = event.state, event.is_held, event.is_disputed
+                    if event.is_detached and event.check_id in balance.escrow.holds:
+                        balance.escrow.detach_holds(is_separate=True)
                 case CheckClosed() if event.check_id in balance.open_checks:
                     self._close_check(step, balance, event)
                 case CheckClosed(outcome="passed") if event.check_id in balance.unpaid_check_ids:

@@ -98,6 +98,7 @@ class CheckProgress(Record, frozen=True, tag=1):
     state: bytes  # The ledger does not read it.
     is_held: bool = False  # The check is overdue.
     is_disputed: bool = False  # A replay has failed, and no referee has passed the statement. False up to 0.6.0.
+    is_detached: bool = False  # The subject lacks the evidence. The check holds its earlier credit, and it works on.
 
 
 class CheckClosed(Record, frozen=True, tag=2):

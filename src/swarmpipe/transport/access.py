@@ -4,9 +4,11 @@ from swarmpipe.protocol.access import AccessList
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.transport.certificates import Peer
 
-# With these, a worker stays reachable for its open audits and learns its credit. Its replies are never refused.
+# With these, a worker can answer its open audits, and learns its credit. Its replies are never refused.
 # Its requests for an incarnation, its ledger and an appeal are signed and sent without a certificate.
-EXCLUDED_SENDER_MESSAGES = frozenset({"Register", "GetCredit", "KeepAttached", "ProbeReachability", "AddSubflows"})
+EXCLUDED_SENDER_MESSAGES = frozenset(
+    {"Register", "GetCredit", "FetchCheckedStep", "KeepAttached", "ProbeReachability", "AddSubflows"}
+)
 
 
 class AccessControl:

@@ -16,18 +16,18 @@ from msgspec.structs import replace
 
 from swarmpipe.compression.activations import get_max_repair_size
 from swarmpipe.model.gpu.card import open_card
-from swarmpipe.model.layout import create_layout
+from swarmpipe.model.layout import StageLayout, create_layout
 from swarmpipe.model.self_test import verify_kernels
 from swarmpipe.model.stage import configure_process
 from swarmpipe.protocol.access import AccessList
-from swarmpipe.protocol.audit_messages import CheckForfeited, Forfeit, RetainEvidence
+from swarmpipe.protocol.audit_messages import CheckForfeited, EvidenceLost, Forfeit, RetainEvidence
 from swarmpipe.protocol.contact import Role
 from swarmpipe.protocol.identity_messages import SEQUENCE_BITS, ConfirmRunning
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks, FetchPublished
 from swarmpipe.protocol.session_messages import Credit, GetCredit, Heartbeat, Leave, StageView, Welcome
 from swarmpipe.protocol.signing import Signer
 from swarmpipe.protocol.versions import check_wire_version
-from swarmpipe.replication.checkpoints import Checkpoints, find_stored_blob
+from swarmpipe.replication.checkpoints import Checkpoints, find_stored_blob, get_checkpoint_directory
 from swarmpipe.replication.download import select_chunks
 from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.events import EventLog
@@ -38,6 +38,7 @@ from swarmpipe.transport.endpoint import Connection, Endpoint, Priority
 from swarmpipe.transport.link import Link
 from swarmpipe.worker.audit.evidence import EvidenceStore
 from swarmpipe.worker.audit.evidence_files import has_stored_bundles
+from swarmpipe.worker.audit.missing_evidence import MISSING_EVIDENCE_ADVICE, MissingEvidenceFile
 from swarmpipe.worker.audit.recomputation import Recomputation
 from swarmpipe.worker.audit.step_download import StepDownloader
 from swarmpipe.worker.card_keeper import CardKeeper
@@ -154,6 +155,7 @@ class Worker:
                 may_have_audits=has_stored_bundles(self.settings.evidence_directory),
             )
         detail = replica.saver.error or (self._card_keeper.status if self._card_keeper else "")
+        detail = detail or MISSING_EVIDENCE_ADVICE * self._missing_evidence.is_accepted
         if self._is_draining and self._awaits_resumption(replica):
             outage = f"the lab is unreachable: {self.session.last_error}"
             condition, detail = "awaiting_resumption", detail if self.session.supervisor else outage
@@ -202,6 +204,7 @@ class Worker:
         self.endpoint.register(ConfirmRunning, lambda *_: None, ["coordinator"])
         self.session = Session(self.endpoint, identity.coordinators, identity.incarnation, settings.release)
         self._receipts = ReceiptFile(settings.directory)
+        self._missing_evidence = MissingEvidenceFile(settings.directory)
         self.session.get_receipt = lambda: self._receipts.receipt
         self.node_id = self.events.node_id = credentials.peer.node_id
         self._signer = Signer(self.node_id, identity.seed)
@@ -245,9 +248,10 @@ class Worker:
             return await asyncio.to_thread(lambda: select_chunks(find_stored_blob(directory, request.root), request))
         return select_chunks(blob, request)
 
-    def _open_checkpoints(self, stage_index: int) -> Checkpoints:
-        assert self.replica is not None, "a download needs a session, whose Welcome starts a replica"
-        return self.replica.auditor.open_checkpoints(stage_index)
+    def _open_checkpoints(self, layout: StageLayout) -> Checkpoints:
+        if self.replica:
+            return self.replica.auditor.open_checkpoints(layout.stage_index)
+        return Checkpoints(get_checkpoint_directory(self.settings.directory, layout.stage_index), layout)
 
     def _record_start_error(self, error: str) -> None:
         self._start_error = error
@@ -361,17 +365,22 @@ class Worker:
         return await self._dispatch(connection, request)
 
     def _handle_unserved_checks(self, message: RetainEvidence) -> None:
-        """Only the owner may decide to forfeit a check. An older copy must not work, or no copy has all evidence."""
+        """Only the owner may decide to forfeit a check. An older copy exits once, so that the latest can replace it."""
         if self.settings.forfeits_audits:
             for check_id in message.unserved_ids:
                 self.session.send(CheckForfeited(self._signer.sign(Forfeit(check_id))))
-        elif {*message.unserved_ids.values(), *message.required_ids}.difference(self._evidence.list_evidence_ids()):
+            return
+        missing_ids = {*message.unserved_ids.values(), *message.required_ids} - {*self._evidence.list_evidence_ids()}
+        if missing_ids and not self._missing_evidence.record_ids(missing_ids):
             self._exit_error = UserError(
                 f"{self.settings.directory} lacks the evidence of an open audit of node {self.node_id}, so it is an "
-                "older copy or damaged, and the node's pending credit is held; join with the latest copy, or add "
-                "--forfeit-audits, which voids that credit"
+                "older copy or damaged, and the node's pending credit is held; join with the latest copy. If that is "
+                "lost, start this one again: it then works, and that credit stays held until the operator compensates "
+                "it. --forfeit-audits voids it instead"
             )
             self.leave(drain=False)
+        elif check_ids := [key for key, evidence_id in message.unserved_ids.items() if evidence_id in missing_ids]:
+            self.session.send(EvidenceLost(check_ids))
 
     def _handle_close(self, connection: Connection) -> None:
         if self.replica and not self.endpoint.get_connection(connection.peer.node_id):

@@ -284,7 +284,8 @@ class CheckTable:
                 has_peers = self._return_check(check)
             if check.state == "with_referee" and not check.verifier_id and check.pause_s <= self._stage.now:
                 self.apply_event(check, "peer_unserved")
-            if not (check.verifier_id or check.is_lost) and check.due_s <= self._stage.now and check.can_start():
+            is_due = not (check.verifier_id or check.is_lost) and check.due_s <= self._stage.now
+            if is_due and not self._awaits_peer(check) and check.can_start():
                 self._start_attempt(check)
             if not (check.verifier_id or check.state == "held" or self._sessions.get_subject(node_id)):
                 heapq.heappush(self._deadlines, (check.connected_s + check.timeout_s, node_id))
@@ -319,6 +320,10 @@ class CheckTable:
                 check.due_s = 0.0
         self.refresh_subject(node_id)
 
+    def _awaits_peer(self, check: Check) -> bool:
+        is_queued = check.state == "with_peer" and check in self._queues.get(check.peer_id, ())
+        return is_queued and not self._is_referee_idle(check) and self._is_busy(check.peer_id, check)
+
     def _return_check(self, check: Check) -> bool:
         """Give a peer the check that has lacked one. Return False if none is eligible yet."""
         subject = self._sessions.get_subject(check.node_id)
@@ -347,9 +352,6 @@ class CheckTable:
             return None
         verifier_id = REFEREE_ID
         if check.state == "with_peer" and subject:
-            is_queued = check in self._queues.get(check.peer_id, ()) and self._is_busy(check.peer_id, check)
-            if is_queued and not self._is_referee_idle(check):
-                return None
             verifier_id = self._select_peer(check, subject)
             check.lacks_peer = not verifier_id and check.kind == "check"
             check.peer_id = check.peer_id if check.lacks_peer else verifier_id  # Its return is no second draw.

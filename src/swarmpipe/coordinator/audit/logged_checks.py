@@ -1,5 +1,6 @@
 """The exact checks. Each is in the log from before its first attempt to its result, and holds its subject's escrow."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
@@ -61,6 +62,7 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     screener_id: int = 0
     attestations: list[Signed] = []
     entry_count: int = 0  # of the log when this was written
+    is_detached: bool = False
 
 
 class LoggedCheck(Check):
@@ -75,6 +77,8 @@ class LoggedCheck(Check):
         self.screener_id = 0  # This node raised an alarm on the statement.
         self.is_restored = False  # An earlier supervisor has opened it.
         self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
+        self.missing_step: int | None = None  # Since this saved step, it is known that the subject cannot answer.
+        self.is_detached = False  # It holds only the credit from before that, and the subject works again.
         self.accused_step = log.stage.state.step  # This is the saved step of its latest failed replay, or a later one.
         self.hop_count = int(isinstance(self.task, ReceiptTask))
         if isinstance(self.task, UpdateTask):
@@ -84,7 +88,7 @@ class LoggedCheck(Check):
         self.forfeit: Signed | None = None
         self._log = log
 
-    @property
+    @functools.cached_property
     def evidence_id(self) -> bytes:
         """The key under which the subject must keep the evidence."""
         return self.origin.update_id or self.task.get_evidence_id()
@@ -96,8 +100,9 @@ class LoggedCheck(Check):
 
     @property
     def is_answerable(self) -> bool:
-        """False if a restore has lost the entries that may have closed the check, and with it released the evidence."""
-        return not self.is_restored or self.opened.step > self._log.stage.state.backups.lost_step
+        """False if it is detached, or if a restore has lost the entries that may have released its evidence."""
+        is_current = not self.is_restored or self.opened.step > self._log.stage.state.backups.lost_step
+        return is_current and not self.is_detached
 
     @property
     def pauses_subject(self) -> bool:
@@ -168,16 +173,32 @@ class LoggedCheck(Check):
             self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable and not has_copy
             self.is_lost = verdict.outcome != "unanswered" and not self.is_answerable
             self._log.changed_ids.add(self.node_id)
+            if verdict.outcome == "missing_step":  # Neither the store nor the subject has the weights.
+                self.report_missing()
         if is_closed:
             self._log.close_check(self, verdict)
         else:
             self._log.unlogged_checks[self] = None
 
+    def report_missing(self) -> None:
+        if self.is_unserved and self.missing_step is None:
+            self.missing_step = self._log.stage.state.step
+        self.detach_if_due()
+
+    def detach_if_due(self) -> None:
+        """The held stake costs a forger as much as a forfeit. Its unsaved work must first be stale, or it is paid."""
+        state = self._log.stage.state
+        if self.missing_step is None or not self.is_unserved or self.state != "held":
+            return
+        if state.has_training_ended or state.step > self.missing_step + state.config.revertible_step_count:
+            self.is_detached, self.is_lost, self.is_unserved = True, True, False
+            self._log.handle_detachment(self)
+
     def create_progress(self) -> Progress:
         """A failover may repeat a peer's attempt, but must keep every pause and every contradiction."""
         if self.state not in PAUSING_STATES and not self.compare_attestations():
             return Progress()
-        return Progress(self.state, self.screener_id, list(self.attestations))
+        return Progress(self.state, self.screener_id, list(self.attestations), is_detached=self.is_detached)
 
 
 class CheckLog:
@@ -241,6 +262,7 @@ class CheckLog:
         self.adopt_checks(node_id)
         for check in self.list_checks(node_id):
             check.is_unserved = check.is_lost = False  # This may be another copy of the directory.
+            check.missing_step = None
         self.table.retry_subject(node_id)
 
     def list_checks(self, node_id: int) -> list[LoggedCheck]:
@@ -285,6 +307,18 @@ class CheckLog:
             check.forfeit = signed
             self.table.apply_event(check, "forfeited")
 
+    def handle_lost_evidence(self, sender_id: int, check_ids: Iterable[bytes]) -> None:
+        for check in filter(None, map(self.checks.get, check_ids)):
+            if check.node_id == sender_id:
+                check.report_missing()
+
+    def handle_detachment(self, check: LoggedCheck) -> None:
+        self._offenses.record_offense("serving_evidence", check.node_id, "it lacks its evidence", check.opened.step)
+        self.stage.emit("audit_detached", subject_id=check.node_id, check_id=check.task_id)
+        self.unlogged_checks[check] = None
+        self.changed_ids.add(check.node_id)
+        self.table.refresh_subject(check.node_id)
+
     def close_check(self, check: LoggedCheck, verdict: Verdict) -> None:
         stage, node_id = self.stage, check.node_id
         if check.forfeit and not verdict.witness:
@@ -325,6 +359,7 @@ class CheckLog:
                 # They would flag their signer again after an overturn.
                 check.attestations = [item for item in check.attestations if not state.is_convicted(item.signer_id)]
                 self.unlogged_checks[check] = None
+                check.detach_if_due()
                 # The new supervisor of a moved node, or that of a returning one, reads its checks from the log.
                 is_unneeded = has_moved or (is_idle and not check.verifier_id)
                 is_handed_over = is_unneeded and not any(self._iterate_open_events(check))
@@ -391,14 +426,15 @@ class CheckLog:
         if (progress := check.create_progress()) != replace(read_progress(logged), entry_count=0):
             state = encode(replace(progress, entry_count=self.stage.state.entry_count))
             is_disputed = check.state == "disputed" or bool(check.list_accusers())
-            yield CheckProgress(check.task_id, check.node_id, state, check.state == "held", is_disputed)
+            is_held = check.state == "held"
+            yield CheckProgress(check.task_id, check.node_id, state, is_held, is_disputed, check.is_detached)
 
     def _restore_check(self, logged: OpenCheck) -> LoggedCheck:
         """An attestation does not outlast a flag of its signer, even one that was overturned."""
         state, progress = self.stage.state, read_progress(logged)
         origin = decode_origin(logged.opened, state.ledger.task_parts)
         check = LoggedCheck(self, logged.opened, origin, progress.state)
-        check.is_restored, check.screener_id = True, progress.screener_id
+        check.is_restored, check.screener_id, check.is_detached = True, progress.screener_id, progress.is_detached
         for signed in progress.attestations:
             is_overturned = state.ledger.get_balance(signed.signer_id).overturn_entry_count > progress.entry_count
             if not (state.is_convicted(signed.signer_id) or is_overturned):

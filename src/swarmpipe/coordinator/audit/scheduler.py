@@ -20,6 +20,7 @@ from swarmpipe.protocol.audit_messages import (
     AccusationRepeated,
     AuditReport,
     CheckForfeited,
+    EvidenceLost,
     ReceiptsConsumed,
     ReceiptTask,
     RetainEvidence,
@@ -48,6 +49,7 @@ MESSAGE_TYPES: dict[type[Message], tuple[Role, ...]] = {
     AccusationRepeated: ("worker",),
     AuditReport: ("worker", "referee"),
     CheckForfeited: ("worker",),
+    EvidenceLost: ("worker",),
     ReceiptsConsumed: ("coordinator", "worker"),
     RiskScores: ("referee",),
 }
@@ -119,6 +121,8 @@ class AuditScheduler:
                 self._accusations.handle_accusation(sender_id, message)
             case CheckForfeited():
                 self._log.handle_forfeit(sender_id, message.forfeit)
+            case EvidenceLost():
+                self._log.handle_lost_evidence(sender_id, message.check_ids)
             case ReceiptsConsumed() if sender_id >= FIRST_WORKER_ID:
                 self._edges.add_sources(sender_id, message.receipts)
             case ReceiptsConsumed():
@@ -157,9 +161,10 @@ class AuditScheduler:
         self._send_retention(node_id, [update.admission for update in updates if update.admission])
 
     def has_checks(self, node_id: int) -> bool:
-        """Return whether the node may still have to serve evidence, here or after a failover."""
+        """Return whether the node may still have to serve evidence: here, after a failover or for its former stage."""
         self._log.adopt_checks(node_id)
-        return bool(self._log.list_retained_checks(node_id))
+        has_tasks = self._log.list_retained_checks(node_id) or self._screens.list_screens(node_id)
+        return bool(has_tasks) or self._awaits_former_stage(node_id)
 
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
         """running_ids are the tasks that other referees still have."""
@@ -336,6 +341,12 @@ class AuditScheduler:
         is_current = state.phase != "finished" and header.version > state.backups.lost_step
         return is_current and is_checked_at_end(state.config, header.version, state.step)
 
+    def _awaits_former_stage(self, node_id: int) -> bool:
+        """That stage's next record may have been prepared before the move, so its last checks are in the second."""
+        state, process = self._stage.state, self._processes.get(node_id)
+        has_moved = state.ledger.get_balance(node_id).saved_steps.keys() - {self._stage.stage_index}
+        return bool(process and has_moved and not state.stop_reason and state.step <= process.arrival_step + 1)
+
     def _is_checkable(self, node_id: int, step: int) -> bool:
         """Return whether this supervisor saw the node's updates since step, and has not released their evidence."""
         is_recent = self._stage.state.step <= step + self._stage.config.revertible_step_count
@@ -403,12 +414,14 @@ class AuditScheduler:
     def _send_retention(self, node_id: int, admissions: Sequence[Signed] = ()) -> None:
         state, checks = self._stage.state, self._log.list_retained_checks(node_id)
         header = process.unchecked_header if (process := self._processes.get(node_id)) else None
+        detached = [check for check in self._log.list_checks(node_id) if check.is_detached]  # A step may be restored.
+        kept_ids = [key for check in detached for key in (check.evidence_id, *check.list_contributed_ids())]
         self._log.changed_ids.discard(node_id)
         message = RetainEvidence(
             state.step,
             state.get_resolved_sequence(node_id),
             [check.evidence_id for check in checks],
-            self._screens.list_evidence_ids(node_id) + ([header.compute_id()] if header else []),
+            self._screens.list_evidence_ids(node_id) + kept_ids + ([header.compute_id()] if header else []),
             [update_id for check in checks for update_id in check.list_contributed_ids()],
             list(admissions),
             self._edges.list_requested_ids(node_id),

@@ -227,6 +227,8 @@ class LeaderService:
     def _propose_next(self, leader: Leader) -> Proposal | None:
         if expiry := self._pins.propose_expiry(time.monotonic()):
             return expiry, []
+        if verdicts := self._verdicts.propose_entry():
+            return verdicts, []
         proposal = leader.propose_entry(time.monotonic(), self._get_unix_time())
         if self._verdicts.delays_entry(proposal[0] if proposal else None, leader.pending_flags, time.monotonic()):
             outcomes = leader.pending_audits.propose_entry(time.monotonic())  # A held check can end the delay.
@@ -381,7 +383,7 @@ class LeaderService:
             return "" if is_model_retained(state, entry.step) else UNRETAINED_STEP_REASON.format(step=entry.step)
         if isinstance(entry, entries.CreditCompensated):
             convicted_ids = {*self._get_leader().pending_flags, *self._delays.list_awaited_ids((), time.monotonic())}
-            return find_conviction_rejection(convicted_ids, entry)
+            return find_conviction_rejection(convicted_ids.union(self._verdicts.incomplete_flags), entry)
         if isinstance(entry, entries.RefereeRemoved):
             node_ids = [contact.node_id for contact in list_referees(self._lab.description, state)]
             if entry.node_id not in node_ids:

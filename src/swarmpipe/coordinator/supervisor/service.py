@@ -23,7 +23,7 @@ from swarmpipe.coordinator.supervisor.leases import LeasePool
 from swarmpipe.coordinator.supervisor.stage import MEMBER_MESSAGE_TYPES, Supervisor
 from swarmpipe.data.mixture import Mixture, get_dataset_index
 from swarmpipe.protocol import session_messages as messages
-from swarmpipe.protocol.audit_messages import AuditReport, ProxyFetch, ReceiptsConsumed
+from swarmpipe.protocol.audit_messages import AuditReport, FetchCheckedStep, ProxyFetch, ReceiptsConsumed
 from swarmpipe.protocol.blobs import hash_bytes
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, REFEREE_ID, WORKERS, Contact
 from swarmpipe.protocol.encoding import encode
@@ -109,6 +109,7 @@ class SupervisorService:
         endpoint.register(ProbeWorkerPort, ReachabilityProber(endpoint).probe_port, WORKERS)
         endpoint.register(messages.RequestLeases, self._handle_lease_request, WORKERS)
         endpoint.register(FetchChunks, self._handle_fetch, WORKERS, Priority.BULK)
+        endpoint.register(FetchCheckedStep, self._handle_checked_step, WORKERS, Priority.BULK)
         endpoint.register(messages.GetCredit, self._handle_credit_request, WORKERS)
         endpoint.register(messages.GetSources, self._handle_sources, WORKERS)
         endpoint.register(StageStatus, lambda c, status: self._store_status(c.peer.node_id, status), ["coordinator"])
@@ -363,6 +364,9 @@ class SupervisorService:
         self._endpoint.raise_frame_limit(get_max_reply_size(self._state.config))
         referee = self.referees.rank_referees(node.stage_index)[0]
         return await self._endpoint.call(referee, ProxyFetch(node.node_id, request), Chunks, BASE_TIMEOUT_S)
+
+    async def _handle_checked_step(self, connection: Connection, message: FetchCheckedStep) -> Chunks:
+        return await self._handle_fetch(connection, msgspec.structs.replace(message.request, is_evidence=True))
 
     async def _handle_proxy_fetch(self, connection: Connection, message: ProxyFetch) -> Chunks:
         """Repeat a request on a worker's session. The referee's slots and a round's permits bound the requests."""

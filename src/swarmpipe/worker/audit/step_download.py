@@ -1,13 +1,13 @@
 """Downloads a saved step that an open check needs, and that this worker's checkpoints lack."""
 
 import asyncio
+import functools
 from collections.abc import Callable
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from swarmpipe.model.layout import StageLayout
-from swarmpipe.protocol.contact import REFEREE_IDS
+from swarmpipe.protocol.audit_messages import FetchCheckedStep
+from swarmpipe.protocol.contact import REFEREE_IDS, Contact
 from swarmpipe.protocol.peer_messages import Chunks, FetchChunks
 from swarmpipe.protocol.session_messages import GetSources, Sources, StepSummary
 from swarmpipe.replication.checkpoints import Checkpoints, get_checkpoint_directory
@@ -20,12 +20,19 @@ from swarmpipe.worker.session import Session
 
 
 class StepDownloader:
-    """The sources are the stage's replicas and the supervisor, which forwards each request to a referee."""
+    """The sources are the stage's replicas and the supervisor, which forwards each request to a referee.
+
+    A revoked worker has no session, and asks the coordinators instead.
+    """
 
     def __init__(
-        self, directory: Path, endpoint: Endpoint, session: Session, open_checkpoints: Callable[[int], Checkpoints]
+        self,
+        directory: Path,
+        endpoint: Endpoint,
+        session: Session,
+        open_checkpoints: Callable[[StageLayout], Checkpoints],
     ) -> None:
-        """open_checkpoints returns the current replica's Checkpoints of a stage index."""
+        """open_checkpoints returns the Checkpoints of a stage, which are the current replica's if one exists."""
         self._directory = directory
         self._endpoint = endpoint
         self._session = session
@@ -36,19 +43,21 @@ class StepDownloader:
 
         Raises UnavailableError or OSError if a later call can succeed. Calls must not overlap.
         """
-        contacts = (await self._session.call(GetSources(layout.stage_index), Sources)).contacts
-        if (supervisor := self._session.supervisor) is None:
-            raise UnavailableError("no_supervisor")
         is_released = False
 
-        async def request_chunks(request: FetchChunks, timeout_s: float) -> Chunks:
+        async def request_chunks(contact: Contact, request: FetchChunks, timeout_s: float) -> Chunks:
             nonlocal is_released
-            reply = await self._session.call(replace(request, is_evidence=True), Chunks, max(timeout_s, BASE_TIMEOUT_S))
+            timeout_s = max(timeout_s, BASE_TIMEOUT_S)
+            reply = await self._endpoint.call(contact, FetchCheckedStep(request), Chunks, timeout_s)
             is_released = not (reply.chunks or reply.digests)
             return reply
 
-        sources = create_sources([contact for contact in contacts if contact.node_id not in REFEREE_IDS])
-        sources.insert(0, Source(supervisor, request_chunks))
+        lab_contacts, contacts = self._session.coordinators, []
+        if supervisor := self._session.supervisor:
+            lab_contacts = [supervisor]
+            contacts = (await self._session.call(GetSources(layout.stage_index), Sources)).contacts
+        sources = [Source(contact, functools.partial(request_chunks, contact)) for contact in lab_contacts]
+        sources += create_sources([contact for contact in contacts if contact.node_id not in REFEREE_IDS])
         path = get_checkpoint_directory(self._directory, layout.stage_index) / f"check-{summary.weights_root.hex()}"
         try:
             snapshot = await SnapshotDownload(
@@ -59,6 +68,6 @@ class StepDownloader:
                 raise
             delete_file(path)
             return False
-        await asyncio.to_thread(self._open_checkpoints(layout.stage_index).put_candidate, summary.step, snapshot)
+        await asyncio.to_thread(self._open_checkpoints(layout).put_candidate, summary.step, snapshot)
         delete_file(path)
         return True

@@ -9,12 +9,14 @@
 **Fix.**
 
 - A revoked worker asks the coordinators with `FetchCheckedStep`. A referee serves only the steps that the node's open checks can need.
-- The worker exits once, because the latest copy would release the credit, and records the missing ids. At its next start it sends `EvidenceLost`. A referee's `missing_step` counts as the same report.
+- The worker exits once, because the latest copy would release the credit, and records the missing ids. At its next start it sends `EvidenceLost`.
 - The supervisor then detaches the check, as a lossy restore does: it holds the earlier credit, a later answer still releases that, and the node works on with an empty escrow.
 
 A forger gains nothing over a forfeit. It loses its stake, gets the same penalty, and stays paused until its unsaved updates are stale.
 
 **Not chosen.** An automatic forfeit voids credit without the owner's consent. Without the first exit, an owner would not notice that an old copy has replaced the latest. Waiting without work would block the latest copy, and earn nothing.
+
+**Failed attempt.** Taking a referee's `missing_step` for missing evidence made healthy workers exit when only the referee could not load a step. A worker whose only unanswerable checks are of passes on a released step therefore still waits, without an exit, until its owner forfeits.
 
 **Cost.** Two messages, one field of `CheckProgress`, and one file in the directory. An excluded node may send one more message. The worker keeps what it has of a detached check.
 

@@ -120,6 +120,17 @@ def test_revoked_worker_downloads_what_its_check_needs_and_is_paid(tmp_path):
     assert ["was revoked" in error for error in errors] == [True] and not case.get_credit(machine).open_audit_count
 
 
+def release_steps(monkeypatch, last_step):
+    load_step = StageCopy.load_step
+
+    async def load_retained_step(self, step):
+        if step <= last_step:
+            raise MissingStepError("released")
+        return await load_step(self, step)
+
+    monkeypatch.setattr(StageCopy, "load_step", load_retained_step)
+
+
 @pytest.mark.parametrize("fault", ["older directory", "released step"])
 def test_worker_that_cannot_answer_exits_once_and_then_earns_new_credit(tmp_path, monkeypatch, fault):
     with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}, has_trusted_invite=False) as case:
@@ -128,7 +139,7 @@ def test_worker_that_cannot_answer_exits_once_and_then_earns_new_credit(tmp_path
         if fault == "older directory":
             shutil.rmtree(machine.directory / "evidence")
         else:
-            monkeypatch.setattr(StageCopy, "load_step", mock.AsyncMock(side_effect=MissingStepError("released")))
+            release_steps(monkeypatch, case.state.step - 8)
         credit = case.get_credit(machine)
         case.world.start_machine(machine)
         case.wait_until(lambda: errors, lambda: "the exit", 90.0)

@@ -31,8 +31,7 @@ def wait_for_detachment(harness):
 @pytest.mark.parametrize("outcome", ["withheld", "missing_step"])
 def test_detached_check_holds_only_the_earlier_credit_until_it_is_answered(outcome, has_failover):
     harness = hold_credit(outcome)
-    if outcome == "withheld":
-        report_loss(harness)
+    report_loss(harness)
     held_credit = harness.get_credit().held
     wait_for_detachment(harness)
     if has_failover:

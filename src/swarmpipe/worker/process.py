@@ -379,8 +379,8 @@ class Worker:
                 "it. --forfeit-audits voids it instead"
             )
             self.leave(drain=False)
-        elif check_ids := [key for key, evidence_id in message.unserved_ids.items() if evidence_id in missing_ids]:
-            self.session.send(EvidenceLost(check_ids))
+        elif message.unserved_ids and self._missing_evidence.is_accepted:  # The others lack a step of the checkpoints.
+            self.session.send(EvidenceLost(list(message.unserved_ids)))
 
     def _handle_close(self, connection: Connection) -> None:
         if self.replica and not self.endpoint.get_connection(connection.peer.node_id):

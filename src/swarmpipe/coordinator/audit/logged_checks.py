@@ -77,7 +77,7 @@ class LoggedCheck(Check):
         self.screener_id = 0  # This node raised an alarm on the statement.
         self.is_restored = False  # An earlier supervisor has opened it.
         self.is_unserved = False  # The subject's latest reply to the referee lacked the evidence.
-        self.missing_step: int | None = None  # Since this saved step, it is known that the subject cannot answer.
+        self.loss_step: int | None = None  # At this saved step, the subject has said that it cannot answer.
         self.is_detached = False  # It holds only the credit from before that, and the subject works again.
         self.accused_step = log.stage.state.step  # This is the saved step of its latest failed replay, or a later one.
         self.hop_count = int(isinstance(self.task, ReceiptTask))
@@ -173,24 +173,22 @@ class LoggedCheck(Check):
             self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable and not has_copy
             self.is_lost = verdict.outcome != "unanswered" and not self.is_answerable
             self._log.changed_ids.add(self.node_id)
-            if verdict.outcome == "missing_step":  # Neither the store nor the subject has the weights.
-                self.report_missing()
         if is_closed:
             self._log.close_check(self, verdict)
         else:
             self._log.unlogged_checks[self] = None
 
     def report_missing(self) -> None:
-        if self.is_unserved and self.missing_step is None:
-            self.missing_step = self._log.stage.state.step
+        if self.is_unserved and self.loss_step is None:
+            self.loss_step = self._log.stage.state.step
         self.detach_if_due()
 
     def detach_if_due(self) -> None:
         """The held stake costs a forger as much as a forfeit. Its unsaved work must first be stale, or it is paid."""
         state = self._log.stage.state
-        if self.missing_step is None or not self.is_unserved or self.state != "held":
+        if self.loss_step is None or not self.is_unserved or self.state != "held":
             return
-        if state.has_training_ended or state.step > self.missing_step + state.config.revertible_step_count:
+        if state.has_training_ended or state.step > self.loss_step + state.config.revertible_step_count:
             self.is_detached, self.is_lost, self.is_unserved = True, True, False
             self._log.handle_detachment(self)
 
@@ -262,7 +260,7 @@ class CheckLog:
         self.adopt_checks(node_id)
         for check in self.list_checks(node_id):
             check.is_unserved = check.is_lost = False  # This may be another copy of the directory.
-            check.missing_step = None
+            check.loss_step = None
         self.table.retry_subject(node_id)
 
     def list_checks(self, node_id: int) -> list[LoggedCheck]:

@@ -19,7 +19,8 @@ An aggregator that does not prove that tile loses its tiles and its duty, also i
 **Result** (simulated, eight seeds, six replicas with five or six tiles each, `audit_rate = 0.02`). The shifter was flagged after 1, 2, 2, 4, 6, 8, 20 and 27 steps, and no other node was.
 
 **Cost.** The opened inputs are at most `audit_rate` of the contributions' bytes. With 167 replicas of `20b`, about 18 of 160 aggregators upload 38 MB more in a round, and their replays get that time (computed).
-In a simulated stage of 40 with the costs of `20b`, 47 exact sums in five steps cost no tile and no penalty.
+In two simulated stages of 40 with the costs of `20b`, a save took 54 to 60 s instead of 47 to 52, a step 161.7 s instead of 161.4, and the goodput fell by 0.9% (one run of five steps each). Its 47 exact sums cost no tile and no penalty.
+Eight stages of the simulated pilot saved nine steps either way. Their goodput was 6% lower, in one run each; the one long save of that run was in a stage without an exact sum.
 
 **Tests.** `tests/testbed/test_exact_sum_cases.py`, with the former expected failure, and `test_aggregator_opens_the_inputs_of_its_sampled_tile_or_loses_its_duty`.
 `test_forgery_within_the_bound_is_found_only_by_the_check_of_a_contribution` now turns the exact sums off, since they would find its forgery first; its assertions are unchanged.

@@ -1,9 +1,10 @@
-"""Two defenses of a coalition's victim that were not kept; journal/bugs/0.6-K27-coalition-takes-a-victims-credit.md.
+"""Defenses of a coalition's victim that were not kept; journal/bugs/0.6-K27-coalition-takes-a-victims-credit.md.
 
 python -m benchmarks.alternatives.victim_defenses --distance 2 --seed 1 --edge-weights
 
 --edge-weights lowers the share of one edge after its first failure. Every run also reports the evidence that a test
-of each receiver against each earlier node of its failed paths would have, without acting on it.
+of each receiver against each earlier node of its failed paths would have. --path-test also acts on it, with the
+granted paths, which a supervisor does not have for a failed microbatch.
 """
 
 import argparse
@@ -25,6 +26,7 @@ from tests.testbed.copy_cases import CopyCase
 from tests.testbed.trust_cases import RUN
 
 EDGE_WEIGHT_BASE = 64.0
+MIN_FAILURE_COUNT, MIN_FAILURE_SHARE, MIN_REPORTER_COUNT = 4, 0.7, 3  # of the paths of one pair
 
 
 def weigh_edges():
@@ -52,7 +54,18 @@ def weigh_edges():
     ]
 
 
-def observe_failures(paths, failures):
+def has_targeted_path(paths, failures, receiver_id, path):
+    """Return whether the receiver has failed most paths through one earlier node of path."""
+    for node_id in path[: path.index(receiver_id)] if path else ():
+        reporter_ids = [sender_id for sender_id, key, item in failures if key == receiver_id and node_id in item]
+        path_count = sum({receiver_id, node_id} <= set(item) for _, item in paths)
+        min_count = max(MIN_FAILURE_COUNT, MIN_FAILURE_SHARE * path_count)
+        if len(reporter_ids) >= min_count and len(set(reporter_ids)) >= MIN_REPORTER_COUNT:
+            return True
+    return False
+
+
+def observe_failures(paths, failures, tests_paths):
     """paths gets each granted path by batch id, and failures the sender, receiver and path of each located loss."""
     create_grant, evaluate_reports = grants.Grant, HopFailures.evaluate_reports
     handle_claim = grants.GrantTable.handle_claim
@@ -73,6 +86,8 @@ def observe_failures(paths, failures):
             if report.is_evaluated and (receiver_id, batch_id) not in downstream:
                 path = next((path for key, path in reversed(paths) if key == batch_id and receiver_id in path), ())
                 failures.append((sender_id, receiver_id, path))
+                if tests_paths and has_targeted_path(paths, failures, receiver_id, path):
+                    table._offenses.suspend_node("receiving", receiver_id, "it failed the paths through one node")
 
     return [
         mock.patch.object(grants.GrantTable, "handle_claim", record_claim),
@@ -99,12 +114,13 @@ def summarize_evidence(paths, failures, cheater_ids):
 def run_case(arguments, directory):
     counts, paths, failures = [8, 40, *[6] * arguments.distance], [], []
     group = CheaterGroup(strategy=arguments.strategy, stage=len(counts) - 1, count=5)
-    run = RUN | {"max_window_size": 8, "snapshot_steps": 4, "stage_count": len(counts)}
+    run = RUN | {"max_window_size": 8, "snapshot_steps": 4, "stage_count": len(counts), "pause_on_divergence": False}
     swarm = SwarmTable(replicas_per_stage=counts)
     scenario = Scenario(seed=arguments.seed, duration_s=1000, run=run, swarm=swarm, cheaters=[group])
     case = CopyCase(SimulationSettings(scenario=scenario), directory)
     with case.enter_environment(), contextlib.ExitStack() as stack:
-        for patch in observe_failures(paths, failures) + (weigh_edges() if arguments.edge_weights else []):
+        patches = observe_failures(paths, failures, arguments.path_test)
+        for patch in patches + (weigh_edges() if arguments.edge_weights else []):
             stack.enter_context(patch)
         case.oracle.listeners.remove(case.boundary.check_entry)
         case.start_swarm()
@@ -127,6 +143,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--step-count", type=int, default=20)
     parser.add_argument("--edge-weights", action="store_true")
+    parser.add_argument("--path-test", action="store_true")
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(vars(arguments := parser.parse_args()) | run_case(arguments, Path(directory))))
 

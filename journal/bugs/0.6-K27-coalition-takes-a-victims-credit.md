@@ -6,7 +6,7 @@
 
 **Cause.** The victim's microbatches are too small a share of a colluder's for its failure rate to stand out.
 
-Both attempts are in `benchmarks/alternatives/victim_defenses.py`. All figures are simulated, over 20 steps, with seeds 1, 2 and 3.
+The attempts are in `benchmarks/alternatives/victim_defenses.py`. All figures are simulated, over 20 steps and with seeds 1, 2 and 3 unless stated.
 
 **Failed attempt: a weight for each edge.** A pair is separated only after three steps of failures, so the supervisor instead lowered an edge's share from its first located failure, by up to 64 times. A false report can then only close the liar's own edge.
 
@@ -19,7 +19,23 @@ The victim gains at most six credits, and in the second row the median loses 9 t
 
 **Failed attempt: a test of each receiver against each earlier node.** A colluder fails rarely, but always on paths through one node. An observer counted the located failures by receiver and by earlier node of the granted path, with their reporters.
 Two stages on, the strongest pair of a colluder had 7, 6 and 6 failed paths in the three runs. That of an honest replica had 6, 5 and 6, from five or six different reporters, and on up to two thirds of that pair's paths.
-Any threshold that suspends a colluder within these steps would suspend honest replicas too, so the rule was not built. I did not find out why those failures were located at honest replicas; that is the next thing to learn.
+Any threshold that suspends a colluder within these steps would suspend honest replicas too, so the rule was not built.
+Those failures are microbatches that waited at the honest replica until it could route them. That took 4.7 s in the median, against 1.2 s for all of its hops, and its own timer starts only when it sends (seed 1, 82 failures).
+
+**Failed attempt: the share of a pair's paths.** A count does not separate them, but in 48 steps a share does: each colluder failed at least 86% of one pair's paths, and no honest replica more than 24% of its worst pair's.
+`--path-test` suspends a receiver that has failed four paths through one earlier node, 70% of that pair's, with three reporters.
+
+| Two stages on, 48 steps | The victim's credit, and the median | Penalized colluders, of five | Penalized honest nodes |
+|---|---|---|---|
+| Today, seeds 1 and 2 | 30 of 88, 25 of 89.5 | 0, 0 | 0, 0 |
+| With the test | 42 of 88, 37 of 84 | 5, 5 | 0, 1 |
+
+It is the first rule that finds the coalition, and doubling suspensions should help the victim more in a longer run. It was not put into the product:
+
+- The victim still lost over half of its credit, and an honest node was penalized, for a cause that I did not trace.
+- It used the granted paths. A supervisor would have only its reporters' word for the path of a lost microbatch, so three colluders could frame a receiver.
+- With 167 replicas, a colluder sees the victim's microbatches 1.5 times in 16 steps, so four failures take over 40 steps. A stage also has tens of thousands of such pairs in each step, which needs a much higher threshold.
+- It cannot judge the next stage, where the victim is the only reporter.
 
 **Not tried.** Hiding the path from later stages would leave only a victim's neighbours able to recognize its microbatches. Receipts, grants and repairs all use that path.
 

@@ -14,4 +14,4 @@
 
 **Tests.** `test_receipt_that_conflicts_with_a_saved_update_is_checked`, moved unchanged to `tests/verification/test_edges.py`, and the next one there for honest nodes.
 
-**What remains.** The other order is open, with an expected failure in `tests/known_bugs/test_failover_receipts.py`: the neighbour's report comes first, and the failover loses it before the signer submits. Logging those receipts would need their whole signed text, and would still lose the ones since the latest record. A repetition by the neighbour's supervisor fails whenever one process supervises both stages. Neither was built.
+[The other order](0.6-K18-failover-forgets-consumed-receipts.md) was fixed later.

@@ -1,15 +1,22 @@
 """Every receipt that a neighbour consumed is either matched with its producer's update or checked by itself."""
 
+import dataclasses
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
+from swarmpipe.coordinator.audit.scheduler import AuditScheduler
+from swarmpipe.coordinator.offenses import OffenseTracker
+from swarmpipe.coordinator.sessions import Sessions
 from swarmpipe.protocol.audit_messages import ReceiptsConsumed, ReceiptTask
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
 from swarmpipe.protocol.encoding import pack_ids
-from swarmpipe.protocol.work import Receipt
+from swarmpipe.protocol.work import HopRecord, Receipt
 from swarmpipe.runlog.entries import NodesMoved
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
+from tests.verification.test_checks import start_round
 
 RARE_SAMPLES = {"audit_rate": 1e-9, "probation_audit_rate": 0.0, "max_staleness": 2}
 LIFETIME_STEPS = 6
@@ -250,3 +257,70 @@ def test_neither_a_future_weights_step_nor_decoys_hide_a_second_gradient():
         harness.consume_receipt(signed)
     harness.save_step()
     assert harness.get_retention().checked_ids == [signed.compute_id() for signed in sent]
+
+
+def forge_gradient(harness):
+    """Return the receipt that the subject commits to, and the one that it sends."""
+    committed = harness.sign_receipt()
+    return committed, harness.signers[SUBJECT_ID].sign(replace(committed.read(Receipt), output_root=b"forged"))
+
+
+def list_later_checks(harness):
+    checked_receipts = []
+    for _ in range(LIFETIME_STEPS):
+        harness.save_step()
+        checked_receipts += list_checked_receipts(harness)
+    return checked_receipts
+
+
+def start_consumer(harness):
+    """Return the supervisor of stage 0, and the list of what it sends."""
+    sent = []
+    stage = dataclasses.replace(harness.stage, stage_index=0, send=lambda _, message: sent.append(message))
+    return AuditScheduler(stage, Sessions({}, {}), OffenseTracker(stage.state, stage.emit, 0), {}), sent
+
+
+def exchange_receipts(harness, consumer, sent):
+    for _, message in harness.sent:
+        if isinstance(message, ReceiptsConsumed) and message.stage_index == 0:
+            consumer.handle(FIRST_COORDINATOR_ID, message)
+    consumer.tick()
+    while sent:
+        if isinstance(message := sent.pop(), ReceiptsConsumed) and message.stage_index == 1:
+            harness.audits.handle(FIRST_COORDINATOR_ID, message)
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+@pytest.mark.parametrize("failover", [None, "of the producer", "of both after the save of the consumer"])
+def test_consumed_receipt_that_conflicts_with_a_later_update_is_checked(failover, is_forged):
+    """If both fail before that save, the consumer submits again, and its new supervisor reports the receipt anew."""
+    harness = Harness(**RARE_SAMPLES)
+    harness.save_step()
+    committed, forged = forge_gradient(harness)
+    consumer, sent = start_consumer(harness)
+    header = mock.Mock(batch_ids=[committed.read(Receipt).batch_id], sequence=0)
+    consumer._edges.add_update(
+        103, header, [HopRecord(forged, None, None, forged if is_forged else committed, forged)], 0
+    )
+    exchange_receipts(harness, consumer, sent)
+    if failover == "of both after the save of the consumer":
+        start_round(harness, {})
+        harness.save_step()
+        consumer, sent = start_consumer(harness)
+    if failover:
+        harness.start_scheduler()
+        exchange_receipts(harness, consumer, sent)
+    harness.submit(receipts=[committed])
+    assert list_later_checks(harness) == [forged] * is_forged
+
+
+def test_released_gradient_from_before_a_failover_is_not_checked_when_its_hop_is_repeated():
+    harness = Harness(**RARE_SAMPLES)
+    harness.save_step()
+    first, second = forge_gradient(harness)
+    harness.submit(receipts=[first])
+    harness.save_step()
+    harness.start_scheduler()
+    harness.submit(receipts=[second])
+    harness.consume_receipt(first)
+    assert list_later_checks(harness) == []

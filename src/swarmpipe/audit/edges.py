@@ -49,14 +49,29 @@ class EdgeTable:
         self._taken: dict[bytes, ConsumedReceipt] = {}  # earlier unmatched receipts, by id
         self._undisclosed: defaultdict[int, list[ConsumedReceipt]] = defaultdict(list)  # by signer
         self._outgoing: defaultdict[int, list[Signed]] = defaultdict(list)  # by the stage that produced them
+        self._consumed_gradients: defaultdict[int, list[Signed]] = defaultdict(list)  # by the step of their admission
+        self._round_ids: set[bytes] = set()  # the keys of _unmatched at the start of the latest round
         # The next two have only the latest backward receipts of each hop, with the keys of _commitments.
         self._unlogged_gradients: dict[tuple[int, int], Commitment] = {}
-        self._earlier_gradients = {  # A history that a restore has lost may have leased their batches again.
-            key: item
-            for data in stage.state.stages[stage.stage_index].commitments
-            for key, item in _decode_commitments(data)
-            if item.step > stage.state.backups.lost_step
-        }
+        self._earlier_gradients: dict[tuple[int, int], Commitment] = {}
+        for data in stage.state.stages[stage.stage_index].commitments:
+            for key, item in _decode_commitments(data):
+                if item.step > stage.state.backups.lost_step:  # A lost history may have leased its batch again.
+                    item.receipt_ids.update(self._earlier_gradients.get(key, item).receipt_ids)
+                    self._earlier_gradients[key] = item
+
+    def handle_round_started(self) -> None:
+        self._round_ids = set(self._unmatched)
+
+    def list_unmatched_gradients(self) -> list[Signed]:
+        """Return those whose consumers the round's step may save. No worker then repeats them after a failover."""
+        items = (item for key, item in self._unmatched.items() if key in self._round_ids)
+        return [item.signed for item in items if item.receipt.is_backward]
+
+    def repeat_gradients(self) -> None:
+        """Report the recently consumed gradients again, since the next stage has a new supervisor."""
+        for receipts in self._consumed_gradients.values():
+            self._outgoing[self._stage.stage_index + 1] += receipts
 
     def encode_commitments(self) -> bytes:
         """Return AuditOutcomes.commitments, from which a later supervisor finds a second gradient for a hop."""
@@ -80,7 +95,7 @@ class EdgeTable:
             prefixes = {receipt_id[:LOGGED_ID_SIZE] for receipt_id in own_ids[bool(record.forward) :]}
             self._unlogged_gradients[node_id, batch_id] = Commitment(self._stage.state.step, prefixes, start_step)
             receipt_ids = set(own_ids)
-            if earlier := self._commitments.get(key := (node_id, batch_id)):
+            if earlier := self._commitments.get(key := (node_id, batch_id)) or self._earlier_gradients.get(key):
                 receipt_ids |= earlier.receipt_ids
             self._commitments[key] = Commitment(
                 self._stage.state.step, receipt_ids, start_step, header.sequence, record.sent or record.backward
@@ -88,6 +103,8 @@ class EdgeTable:
             for index, signed in ((stage_index - 1, record.upstream), (stage_index + 1, record.downstream)):
                 if signed:
                     self._outgoing[index].append(signed)
+            if record.downstream:
+                self._consumed_gradients[self._stage.state.step].append(record.downstream)
         for receipt_id, consumed in self._taken.items():  # A false version makes a receipt stale before its hop.
             if consumed.signed.signer_id == node_id and self.is_equivocation(consumed):
                 self._unmatched[receipt_id] = consumed
@@ -136,6 +153,12 @@ class EdgeTable:
         is_current = receipt.version >= self._stage.state.min_version
         return receipt.is_backward and is_current and self.is_conflict(consumed, start_step + 1)
 
+    def is_second_gradient(self, consumed: ConsumedReceipt) -> bool:
+        """Return whether it conflicts with an update that was admitted here. The log shows that no other had it."""
+        is_admitted_here = self._get_commitment(consumed).sequence >= 0
+        is_logged = consumed.receipt.is_backward and consumed.step > self._stage.state.backups.lost_step
+        return is_logged and is_admitted_here and self.is_conflict(consumed)
+
     def has_other_path(self, consumed: ConsumedReceipt) -> bool:
         """Return whether the signer committed to another path for the same inputs. Both passes can replay correctly."""
         with contextlib.suppress(ProtocolError):
@@ -155,6 +178,8 @@ class EdgeTable:
             elif is_stale or self.is_conflict(consumed):
                 results.append(self._unmatched.pop(receipt_id))
                 self._taken[receipt_id] = consumed
+        for key in [key for key in self._consumed_gradients if key < step - config.pipeline.max_staleness]:
+            del self._consumed_gradients[key]
         min_step = step - config.revertible_step_count
         self._commitments = {key: item for key, item in self._commitments.items() if item.step >= min_step}
         self._earlier_gradients = {key: item for key, item in self._earlier_gradients.items() if item.step >= min_step}

@@ -172,6 +172,7 @@ class ReceiptsConsumed(Message, frozen=True):
 
     stage_index: int
     receipts: list[Signed]
+    requests_gradients: bool = False  # The next stage has a new supervisor, which lacks the receipts sent so far.
 
 
 class CheckForfeited(Message, frozen=True):

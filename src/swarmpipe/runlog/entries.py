@@ -149,6 +149,7 @@ class AuditOutcomes(Record, frozen=True):
     penalties: list[Penalty] = []
     hop_price: int = PRICE_SCALE  # What a hop of this stage earns, in units of 1 / PRICE_SCALE.
     commitments: bytes = b""  # Only in a StageRecord: the gradients of newly admitted updates, for audit/edges.py.
+    unmatched_gradients: list[Signed] = []  # Likewise: the backward receipts that only their consumer has submitted.
 
 
 class OutcomeScore(Record, frozen=True):

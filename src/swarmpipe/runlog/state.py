@@ -17,6 +17,7 @@ from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID, FIRST_WORKER_ID, Co
 from swarmpipe.protocol.encoding import unpack_ids
 from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.protocol.session_messages import RunPhase, StepSummary
+from swarmpipe.protocol.signing import Signed
 from swarmpipe.protocol.work import is_fresh
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.accounts import Accounts
@@ -54,6 +55,7 @@ class StageState(msgspec.Struct):
     worker_count: int = 0  # This many nodes have work in the latest step.
     scores: list[entries.OutcomeScore] = []
     commitments: list[bytes] = []  # AuditOutcomes.commitments of the recent steps, oldest first
+    unmatched_gradients: list[Signed] = []  # of the latest step's AuditOutcomes
 
 
 class Backups(msgspec.Struct):

@@ -95,7 +95,10 @@ class AuditScheduler:
         self._abandoned_round_ids: deque[bytes] = deque(maxlen=MAX_ABANDONED_ROUNDS)  # since the latest saved step
         self._losses: deque[PathLoss] = deque(maxlen=MAX_LOSS_SAMPLES)
         self._overturned_ids: set[int] = set()
+        self._needs_gradients = stage.stage_index > 0 and stage.state.step >= 0  # that its predecessor had received
         self._log.follow_log(self._log.list_subject_ids())
+        for signed in stage.state.stages[stage.stage_index].unmatched_gradients:
+            self._add_consumed(signed)
 
     @property
     def excluded_ids(self) -> set[int]:
@@ -128,6 +131,8 @@ class AuditScheduler:
             case ReceiptsConsumed():
                 for signed in message.receipts:
                     self._add_consumed(signed)
+                if message.requests_gradients:
+                    self._edges.repeat_gradients()
             case RiskScores():
                 for node_id in filter(self._stage.state.nodes.__contains__, message.scores):
                     self.sampler.raise_rate(node_id, step_count=1)
@@ -136,8 +141,12 @@ class AuditScheduler:
         stage = self._stage
         if stage.now >= self._disclosure_time:
             self._check_unmatched_receipts()
-        for index, receipts in self._edges.take_outgoing().items():
-            stage.send(FIRST_COORDINATOR_ID + stage.state.supervisor_indices[index], ReceiptsConsumed(index, receipts))
+        messages = [ReceiptsConsumed(index, receipts) for index, receipts in self._edges.take_outgoing().items()]
+        if self._needs_gradients and stage.state.supervisor_indices:
+            self._needs_gradients = False
+            messages.append(ReceiptsConsumed(stage.stage_index - 1, [], requests_gradients=True))
+        for message in messages:
+            stage.send(FIRST_COORDINATOR_ID + stage.state.supervisor_indices[message.stage_index], message)
         self._exclude_overturned_nodes()
         self._table.tick()
         self._notify_subjects()
@@ -230,6 +239,7 @@ class AuditScheduler:
         self._cancel_replays()
         self._replays, replays.table, replays.log, replays.peers = replays, self._table, self._log, self.peers
         self.sampler.draw_contributions(replays.plan)
+        self._edges.handle_round_started()
 
     def on_aggregates(self, round_id: bytes, statements: list[Signed]) -> None:
         if self._replays and self._replays.plan.round_id == round_id:
@@ -292,7 +302,8 @@ class AuditScheduler:
         events = [*alarms, *stage.state.ledger.omit_known_parts(self._log.iterate_unlogged_events())]
         hop_price = stage.state.get_hop_price(stage.stage_index)
         commitments = self._edges.encode_commitments() if is_for_step else b""
-        return AuditOutcomes(events, list(self._offenses.unsaved), hop_price, commitments)
+        gradients = self._edges.list_unmatched_gradients() if is_for_step else []
+        return AuditOutcomes(events, list(self._offenses.unsaved), hop_price, commitments, gradients)
 
     def _cancel_replays(self) -> None:
         if self._replays:
@@ -349,8 +360,12 @@ class AuditScheduler:
 
     def _is_checkable(self, node_id: int, step: int) -> bool:
         """Return whether this supervisor saw the node's updates since step, and has not released their evidence."""
+        return step > self._start_step and self._is_retained(node_id, step)
+
+    def _is_retained(self, node_id: int, step: int) -> bool:
+        """Return whether the node still has the evidence of a pass at step that no admitted update has."""
         is_recent = self._stage.state.step <= step + self._stage.config.revertible_step_count
-        return node_id in self._processes and step > self._start_step and is_recent
+        return node_id in self._processes and is_recent
 
     def _is_same_process(self, node_id: int, step: int) -> bool:
         """Return whether the process that ran at step is connected. Only it has the outputs that a screen reads."""
@@ -384,6 +399,7 @@ class AuditScheduler:
             for item in edges.take_unmatched()
             if self._is_checkable(item.signed.signer_id, item.step)
             or (edges.is_equivocation(item) and item.signed.signer_id in self._processes)
+            or (edges.is_second_gradient(item) and self._is_retained(item.signed.signer_id, item.step))
         ]
         unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
         candidates = list(filter(edges.is_conflict, unmatched))

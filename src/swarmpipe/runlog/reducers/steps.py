@@ -54,6 +54,7 @@ def _apply_step(state: RunState, entry: entries.StepSaved, records: Sequence[Sta
         del stage.history[: -2 * config.membership.snapshot_steps - config.pipeline.max_staleness]
         stage.holders, stage.worker_count, stage.scores = record.holders, len(record.work), record.scores
         stage.commitments = [*stage.commitments, record.audits.commitments][-config.revertible_step_count :]
+        stage.unmatched_gradients = record.audits.unmatched_gradients
         stage.optimizer.apply_record(record)
         for work in record.work:
             batch_ids = [batch_id for update in work.updates for batch_id in update.batch_ids]

@@ -19,7 +19,7 @@ def map_in_parallel(
 ) -> Iterator[Iterator[Result]]:
     """Start the tasks and yield their results in order. With too few for two processes, iteration runs them here."""
     process_count = min(count_usable_cpus(), len(tasks) // min_tasks_per_process)
-    if process_count <= 1:
+    if process_count <= 1 or multiprocessing.current_process().daemon:  # A search's process may have no children.
         yield map(function, tasks)
         return
     # The tasks build large indexes without cycles, which garbage collections would only rescan.

@@ -10,7 +10,7 @@
 
 **Not chosen.** Drawing no checks while a node has many: it knows its open checks, and would forge exactly then. A limit on their number would pause a node for the tiles of one step.
 
-**Cost.** At a rate that the auditors cannot sustain, workers now wait for them.
+**Cost.** At a rate that the auditors cannot sustain, workers now wait for them. The two seeds now pass with 77 and 69 s of CPU time (one run each). Seed 731100 then reached a checker that started processes inside the search's pool, which now runs its tasks in place.
 
 **Test.** `test_open_checks_of_tiles_are_bounded_or_pause_their_subject`, moved to `tests/verification/test_backlogs.py`, and the next two there.
 

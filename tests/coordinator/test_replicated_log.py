@@ -359,6 +359,31 @@ def test_running_coordinator_on_an_old_ordered_log_forks_nothing(lab, lost_count
     lab.run(run_case)
 
 
+@pytest.mark.parametrize("lost_count", [1, 3])
+@pytest.mark.parametrize("is_ordered", [False, True])
+def test_coordinator_that_freezes_within_an_append_acknowledges_no_fork(lab, monkeypatch, lost_count, is_ordered):
+    async def run_case():
+        await lab.assert_agreement(0)
+        await (frozen := lab.open_log(1, prefix="-old")).join()
+        append_entry = frozen.log.append
+
+        async def append_after_other_steps(*arguments):
+            is_appended = is_ordered and await append_entry(*arguments)
+            for _ in range(lost_count):
+                await lab.save_step(0)
+            return is_appended or await append_entry(*arguments)
+
+        monkeypatch.setattr(frozen.log, "append", append_after_other_steps)
+        with pytest.raises(DivergedLogError, match="entry 2"):
+            await frozen.append(lambda: (entries.PauseChanged(True), []))
+        assert frozen.replica.entry_count == 2
+        await lab.save_step(0)
+        await (restarted := lab.open_log(1, prefix="-old")).join()
+        assert restarted.replica.position == lab.logs[0].replica.position
+
+    lab.run(run_case)
+
+
 @pytest.mark.parametrize("method_names", [["put"], ["put", "list_keys"]], ids=["writes", "all requests"])
 def test_leader_that_cannot_store_its_records_reports_a_fault_until_it_can(lab, monkeypatch, method_names):
     monkeypatch.setattr(replicated_log, "LAB_TIMEOUT_S", 0.1)

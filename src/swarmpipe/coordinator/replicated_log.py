@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 
 from swarmpipe.protocol.contact import FIRST_COORDINATOR_ID
@@ -63,7 +64,8 @@ class ReplicatedLog:
         self._is_fenced = False
         self._failed_records: Sequence[bytes] = ()  # which the probe puts, since a store may allow only reads
         self._store_error_time = 0.0  # of the first of the consecutive probes that have failed
-        self._stored_count = 0  # of the entries that are known to be in the store, and to have passed the fence
+        # The latest first. Each is known to be in the store, and to have passed the fence.
+        self._stored_positions = deque[LogPosition](maxlen=MAX_REMEMBERED_COUNT)
         self._hints = Notifier()
         self._append_lock = asyncio.Lock()
         self._read = CoalescedCall(self._read_log)  # A read for each caller would add to a slow process's load.
@@ -173,7 +175,7 @@ class ReplicatedLog:
                 is_vacant = await self._prepare_append(entry, records, end := position.add_entry(data))
                 if is_appended := is_vacant and await self.log.append(position.entry_count, data, end.digest):
                     await self._store_last_entry(position, [data])
-                    self._announce_entry(EntryAnnounced(position, data))
+                    self._announce_entry(EntryAnnounced(position, data), end)
                     for record in records:
                         self.replica.add_record(record)
                     with _translate_disk_errors():
@@ -238,10 +240,10 @@ class ReplicatedLog:
         await stored_log.check_generation(self._store, self._description.generation)
         await self.log.skip_entries(position)
 
-    def _announce_entry(self, message: EntryAnnounced) -> None:
+    def _announce_entry(self, message: EntryAnnounced, end: LogPosition) -> None:
         """All processes then apply the entry at the same time."""
         for peer in self._peers:
-            self._endpoint.send(peer, LogAdvanced(self._stored_count))
+            self._endpoint.send(peer, LogAdvanced(end))
         if state := self.replica.state:
             for contact in (*state.supervisor_hosts, *list_referees(self._description, state)):
                 if connection := self._endpoint.get_connection(contact.node_id):
@@ -261,8 +263,8 @@ class ReplicatedLog:
     async def _apply_entries(self, position: LogPosition, encoded_entries: Sequence[bytes], wait_s: float = 0) -> None:
         """The writer of the last entry may have crashed before it stored it, or have been fenced."""
         if encoded_entries:
-            end_count = position.entry_count + len(encoded_entries)
-            if not await self._hints.wait_until(lambda: self._stored_count >= end_count, wait_s):
+            end = _advance_position(position, encoded_entries)
+            if not await self._hints.wait_until(lambda: end in self._stored_positions, wait_s):
                 await self._store_last_entry(position, encoded_entries)
             with _translate_disk_errors():
                 await self.replica.extend(position.entry_count, encoded_entries)
@@ -271,12 +273,12 @@ class ReplicatedLog:
         generation, position = self._description.generation, _advance_position(position, encoded_entries[:-1])
         end = await stored_log.put_entry(self._store, generation, position, encoded_entries[-1])
         await stored_log.check_generation(self._store, generation)
-        if self._description.store and not self._peers:  # A copy of this directory has an ordered log of its own.
+        if self._description.store or self._peers:  # The ordered log may be a copy, of this directory's or of etcd's.
             await stored_log.check_sole_entry(self._store, end)
-        self._record_stored_count(end.entry_count)
+        self._record_stored_position(end)
 
-    def _record_stored_count(self, entry_count: int) -> None:
-        self._stored_count = max(self._stored_count, entry_count)
+    def _record_stored_position(self, position: LogPosition) -> None:
+        self._stored_positions.appendleft(position)
         self._hints.notify()
 
     async def _require_stored(self, position: LogPosition, holder: str) -> None:
@@ -292,7 +294,7 @@ class ReplicatedLog:
         return self.replica.entry_count
 
     async def _handle_hint(self, connection: Connection, message: LogAdvanced) -> None:
-        self._record_stored_count(message.entry_count)
+        self._record_stored_position(message.position)
         with contextlib.suppress(UnavailableError):  # the periodic read reports the failure
             await self.catch_up()
 

@@ -48,7 +48,7 @@ class GetDiskSpace(Message, frozen=True):
 class LogAdvanced(Message, frozen=True):
     """A hint from the leader that new entries can be read."""
 
-    entry_count: int = 0  # of the entries that the store has
+    position: LogPosition  # that the store has
 
 
 class RecordAnnounced(Message, frozen=True):

@@ -95,7 +95,10 @@ async def check_sole_entry(store: Store, position: LogPosition) -> None:
     with contextlib.suppress(DivergedLogError):
         if (await _select_entry_key(store, await _list_candidates(store, entry_index))).digest == position.digest.hex():
             return
-    raise DivergedLogError(f"another copy of this coordinator has stored entry {entry_index}; run only one of them")
+    raise DivergedLogError(
+        f"another copy of this coordinator has stored entry {entry_index}, or etcd runs on an old copy of its data; "
+        "run only the current one"
+    )
 
 
 async def contains_other_entry(store: Store, generation: int, position: LogPosition) -> bool:

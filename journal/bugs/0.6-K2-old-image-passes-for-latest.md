@@ -12,4 +12,4 @@
 
 **Test.** `test_copy_of_a_lab_is_not_its_current_store`, `test_renamed_lab_is_still_its_current_store` in `tests/cli/test_restore_proof.py`.
 
-**What remains.** A snapshot of the whole file system is identical to the directory at that time, and so is a directory that the lab has left for a copy. No program that reads only that disk can tell it from a lab that stopped then. A later cache, backup, receipt or referee reveals it. `tests/known_bugs/test_restore_limits.py` shows the rest.
+**What remains.** A snapshot of the whole file system is identical to the directory at that time, and so is a directory that the lab has left for a copy. No program that reads only that disk can tell it from a lab that stopped then. A later cache, backup, receipt or referee reveals it, and [its payout needs the last file](../payout-evidence.md) in any case. `tests/known_bugs/test_restore_limits.py` shows the rest.

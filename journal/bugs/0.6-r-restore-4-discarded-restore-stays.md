@@ -10,7 +10,7 @@
 
 | Option for the rest | Why it was rejected |
 |---|---|
-| A later backup of the old lab clears the record | A lost lab that returns with its scheduled backup would clear the record of its real successor, whose payouts a restore then repeats |
-| The same, but the next payout still needs `--last-payout` | Workers that have been in the successor have released the evidence of their open checks, which would hold all their later credit. With those detached too, only the run id differs from a lossy restore |
+| A later backup of the old lab clears the record | A lost lab that returns with its scheduled backup would clear the record of its real successor, and a restore would ignore that lab without a word |
+| The same, since [every restore guards its payout](../payout-evidence.md) | Workers that have been in the successor have released the evidence of their open checks, which would hold all their later credit. With those detached too, only the run id differs from a lossy restore |
 
 **Tests.** The three cases with `LATER_LAB` in `tests/cli/test_restore_proof.py`. The expected failure is `test_restore_of_a_healthy_lab_is_lossless_after_a_discarded_restore_of_its_backup`.

@@ -14,5 +14,11 @@
 
 **Test.** `test_running_coordinator_on_an_old_ordered_log_forks_nothing` in `tests/coordinator/test_replicated_log.py`.
 
-**Remains (from reading).** The check and the ordering are not atomic. A coordinator that freezes between them, and wakes on an etcd copy that ends at exactly that index, still stores one wrong entry.
-A leader's handover skips the check, because it must work without the store.
+**The second half.** The check and the ordering are not atomic. A coordinator that froze between them or before its put, and woke on an etcd copy that ended at that index, acknowledged its own entry and went on with the fork.
+Each writer now also lists the index after its put, as a lone coordinator with a bucket did already, and acknowledges nothing if the store continues with another entry. That costs a fourth round trip.
+
+**Wrong guess.** That listing seemed enough. In one case of the test, a peer's hint that the store had three entries made the woken coordinator apply its own third one without a check. A hint now names the position, with its hash.
+
+**Test.** `test_coordinator_that_freezes_within_an_append_acknowledges_no_fork`.
+
+**Remains.** The unacknowledged entry stays in the store, where readers skip it once the true one has a successor. If the true one is the last, the lab refuses to go on until etcd's old data is removed.

@@ -40,6 +40,7 @@ def measure_session_traffic(tmp_path, monkeypatch, condition, download_count=100
         worker.run, worker.leave, worker.get_progress = has_left.wait, lambda **_: has_left.set(), get_progress
         await volunteer._run_worker()
 
+    worker.wait_for_jobs = mock.AsyncMock()
     monkeypatch.setattr(runner, "Worker", lambda _: worker)
     monkeypatch.setattr(runner, "POLL_INTERVAL_S", 0)
     limits = Limits(is_dedicated=True, monthly_traffic_bytes=cap_bytes)
@@ -79,6 +80,7 @@ def test_open_audits_do_not_exceed_the_monthly_cap(tmp_path, monkeypatch, is_dra
                 has_left.set()
 
         worker.endpoint.wire_counter, worker.get_credit = counter, mock.AsyncMock(return_value=None)
+        worker.wait_for_jobs = mock.AsyncMock()
         worker.run, worker.leave, worker.get_progress = has_left.wait, leave, get_progress
         return worker
 

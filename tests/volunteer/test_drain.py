@@ -27,7 +27,7 @@ def run_drain(directory, monkeypatch, suspensions, progress):
                 has_left.set()
 
         worker.run, worker.leave, worker.get_progress = has_left.wait, leave, lambda: progress
-        worker.get_credit = mock.AsyncMock(return_value=None)
+        worker.get_credit, worker.wait_for_jobs = mock.AsyncMock(return_value=None), mock.AsyncMock()
         return worker
 
     def list_suspensions():

@@ -29,6 +29,7 @@ class AllocatingWorker:
         self._weights = np.ones(STAGE_BYTES, np.uint8)
         POOL.allocate_bytes(STAGE_BYTES).fill(1)
         self.run, self.set_paused, self.get_credit = self._has_left.wait, mock.Mock(), mock.AsyncMock(return_value=None)
+        self.wait_for_jobs = mock.AsyncMock()
 
     def leave(self, drain, hand_over=False):
         self._has_left.set()

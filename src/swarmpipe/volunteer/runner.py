@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import gc
-import math
 import time
 from collections.abc import Callable
 from datetime import datetime
@@ -47,7 +46,7 @@ END_POLL_BYTES = 10_000  # an upper bound of the traffic of one request_offer
 
 
 def release_worker_memory() -> None:
-    """Return the memory of a worker that has stopped to the system, since this process can continue for days."""
+    """Return the memory of a stopped worker or replica to the system, since this process can continue for days."""
     gc.collect()
     POOL.release_free_buffers()
     release_free_memory()
@@ -162,8 +161,7 @@ class VolunteerRunner:
     def _check_usage(self) -> None:
         # Memory that is only kept for reuse does not count.
         if self.limits.memory_bytes and measure_private_memory() > self.limits.memory_bytes:
-            POOL.release_free_buffers()
-            release_free_memory()
+            release_worker_memory()
         try:
             self.limits.check_usage(measure_private_memory(), self._disk_bytes)
         except UserError as error:
@@ -274,6 +272,7 @@ class VolunteerRunner:
                         self.files.audits_closed.touch()
                 self._count_traffic(worker)
                 self._traffic.save()
+        await worker.wait_for_jobs()
 
     async def _account_periodically(self, worker: Worker) -> None:
         while True:
@@ -282,8 +281,6 @@ class VolunteerRunner:
             await asyncio.to_thread(self._traffic.save)
             if self.limits.disk_bytes is not None:
                 self._disk_bytes = await asyncio.to_thread(self.files.measure_data)
-            if self._usage_error and measure_private_memory() > (self.limits.memory_bytes or math.inf):
-                release_worker_memory()  # The last job of the previous worker can outlast it.
             await asyncio.sleep(ACCOUNTING_INTERVAL_S)
 
     def _find_suspension(self) -> Suspension | None:

@@ -62,7 +62,8 @@ class ComputeThread:
         self._job_numbers = itertools.count()
         self._round_index = 0  # of the latest job of Urgency.PASS that has begun
         self._last_round_indices: dict[str, int] = defaultdict(int)  # of the latest job of each kind
-        threading.Thread(target=self._run_jobs, name="compute", daemon=True).start()
+        self.thread = threading.Thread(target=self._run_jobs, name="compute", daemon=True)
+        self.thread.start()
 
     async def run(self, urgency: Urgency, kind: str, function: Callable[..., T], *arguments: Any) -> T:
         future: asyncio.Future[T] = self._loop.create_future()

@@ -6,6 +6,7 @@ import dataclasses
 import gc
 import itertools
 import time
+import weakref
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -84,6 +85,15 @@ def _get_drain_duration_s(context: ReplicaContext) -> float:
     return (context.config.pipeline.max_staleness + DRAIN_MARGIN_STEPS) * context.view.step_interval_s
 
 
+async def collect_until_freed(reference: Callable[[], object]) -> None:
+    """A former replica is in reference cycles, and its last jobs can take minutes. Two stages exceed the memory."""
+    delay_s = 1.0
+    while reference() is not None:
+        await asyncio.sleep(delay_s)
+        gc.collect()
+        delay_s *= 1.5
+
+
 class Worker:
     replica_class = Replica
     endpoint: Endpoint
@@ -105,13 +115,15 @@ class Worker:
         self._earlier_counts = (0, 0)  # passes of the replicas before the current one
         self._core_report = (-1, time.monotonic(), Counter[str]())  # the step, time and core seconds of the latest
         self._start_error = ""
+        self._thread_joins: list[Callable[[], None]] = []
         self._card_keeper: CardKeeper | None = None
         self._exit_error: UserError | None = None  # It ends this process once the open audits are answered.
 
     async def run(self) -> None:
         """Work until leave(), the end of the run or its restore. Raises UserError if the run refuses this machine."""
         with lock_directory(self.settings.directory):
-            asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
+            asyncio.get_running_loop().set_default_executor(executor := ThreadPoolExecutor(SIDE_THREAD_COUNT))
+            self._thread_joins.append(executor.shutdown)
             configure_process(self.settings.thread_count)
             verify_kernels()
             self._card = open_card(self.settings.device)
@@ -128,6 +140,12 @@ class Worker:
                 await asyncio.gather(*tasks, return_exceptions=True)
                 if self._card:  # A volunteer's process outlasts its worker.
                     self._card.device.close()
+
+    async def wait_for_jobs(self) -> None:
+        """Call it after run. A job that has begun cannot be cancelled, and it keeps the stage in memory."""
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(SIDE_THREAD_COUNT))
+        for join_threads in self._thread_joins:
+            await asyncio.to_thread(join_threads)
 
     def leave(self, drain: bool) -> None:
         """Stop. Draining first waits until this node's work is saved and its audits are closed."""
@@ -209,7 +227,7 @@ class Worker:
         self.node_id = self.events.node_id = credentials.peer.node_id
         self._signer = Signer(self.node_id, identity.seed)
         self._sequences = itertools.count(identity.incarnation << SEQUENCE_BITS)
-        self._compute = self.replica_class.compute_class()
+        self._start_compute()
         self._evidence = EvidenceStore(settings.evidence_directory)
         downloader = StepDownloader(settings.directory, self.endpoint, self.session, self._open_checkpoints)
         self._recomputation = Recomputation(
@@ -238,6 +256,10 @@ class Worker:
             self._emit_usage()
             self._compute.stop()
             await self.endpoint.close()
+
+    def _start_compute(self) -> None:
+        self._compute = self.replica_class.compute_class()
+        self._thread_joins.append(lambda: self._compute.thread.join())
 
     async def _serve_evidence(self, connection: Connection, request: FetchChunks) -> Chunks:
         """Answer until the first replica does. An audit can overtake the Welcome, and a revoked node gets none."""
@@ -282,10 +304,9 @@ class Worker:
         self.replica.resume_session(welcome.view)
 
     def _start_replica(self, welcome: Welcome) -> None:
-        if self._replica_task:
+        if self._replica_task and self.replica:
             self._replica_task.cancel()
-            # The former replica's weights are in reference cycles, and two large stages do not fit in memory.
-            self._replica_task.add_done_callback(lambda task: task.get_loop().call_later(1.0, gc.collect))
+            self._tasks.spawn(collect_until_freed(weakref.ref(self.replica.trainer)))
         self._earlier_counts = self._count_passes()
         settings = self.settings
         directory = settings.directory / f"stage-{welcome.stage_index}"

@@ -1,8 +1,10 @@
 """A node that is behind with its input keeps its event loop responsive, and its connections open."""
 
 import asyncio
+import itertools
 import time
 
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.transport import input_scheduler
 from swarmpipe.transport.connection import DEAD_SWEEP_COUNT
 from tests.transport.network import Echo, Note, wait_until
@@ -45,3 +47,22 @@ def test_connection_with_unread_input_is_acknowledged_and_stays_open(network):
         assert server.list_unread_workers() == [100]
 
     network.run(run_case)
+
+
+def test_backlogs_of_all_classes_leave_the_time_for_a_read_of_the_log(monkeypatch):
+    """A read takes ten iterations, and each has other work of 0.1 s. The clock counts jobs and iterations."""
+    finished_jobs, iteration_times = [], []
+    monkeypatch.setattr(time, "perf_counter", lambda: JOB_S * (len(finished_jobs) + 10 * len(iteration_times)))
+
+    async def run_case():
+        schedulers = input_scheduler.create_input_schedulers()
+        for index, role in itertools.product(range(PEER_COUNT), ("anonymous", "worker", "coordinator")):
+            queue = input_scheduler.InputQueue()
+            queue.scheduler, queue.peer_key = schedulers[role], index
+            queue.submit_job(finished_jobs.append, b"", None)
+        while len(iteration_times) <= 10:
+            iteration_times.append(time.perf_counter())
+            await asyncio.sleep(0)
+
+    asyncio.run(run_case())
+    assert len(finished_jobs) > 100 and iteration_times[-1] - iteration_times[0] < LAB_TIMEOUT_S / 2

@@ -23,8 +23,9 @@ TURN_S = 0.005  # A turn ends after the first message that finishes beyond it.
 MAX_TURN_STEP_COUNT = 128  # of records and fragments; it bounds the handlers that a turn defers to a later iteration
 ITERATION_S = 0.02  # of waiting input, in each iteration of the event loop
 LATENESS_FACTOR = 4  # If the rest of an iteration takes longer, waiting input gets this multiple of its duration.
-# Each class's input makes the others late, so iterations would grow without this limit. A read of the log takes ten.
-MAX_ITERATION_S = 0.25
+# Each class's input makes the others late, so iterations would grow without this limit. A read of the log takes ten,
+# and must end well within LAB_TIMEOUT_S while all four classes have a backlog, or the node ends all its sessions.
+MAX_ITERATION_S = 0.06
 HEAD_START_S = 0.02  # A peer that has been quiet gets this much time before those that keep the node busy.
 OPENING_TURN_COUNT = 8  # They cover a handshake and the first requests.
 MAX_STALL_S = 0.05  # A turn is charged about this much at most beyond its CPU time: the process may be suspended.

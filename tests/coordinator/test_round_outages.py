@@ -158,3 +158,11 @@ def test_aggregator_gets_the_time_to_serve_the_inputs_of_absent_contributors(sta
     partition_members(stage, absent_ids)
     send(replace(proofs[0], opened_count=len(ABSENT_IDS)))
     assert (SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])) == is_saved
+
+
+def test_almost_half_of_the_aggregators_cannot_make_the_replays_wait_for_their_timeout():
+    stage = ScriptedStage(member_count=9)
+    for node_id in range(100, 104):
+        stage.members[node_id].get_replay_outcome = lambda verifier_id: None
+    stage.save_steps()
+    assert list_aggregator_ids(stage.prepare_record(timeout_s=4.0)) == {0, *range(104, 109)}

@@ -39,7 +39,19 @@ def test_round_ends_soon_after_a_cut_of_many_contributors_has_healed(tmp_path, d
         case.wait_for_steps(1)
         case.advance_time(12.0)
         contributors = [machine for machine in case.list_workers(1) if machine.worker.replica.trainer.updates]
-        step, restore_links = case.state.step, cut_off(case, contributors[:5], direction)  # over 40% of them
+        step = case.state.step
+        recoveries = [cut_off(case, [machine], direction) for machine in contributors[:6]]  # No side has a majority.
         case.advance_time(40.0)
-        restore_links()
+        for restore_links in recoveries:
+            restore_links()
         assert case.state.step == step and measure_time_to_save(case) < 20
+
+
+@pytest.mark.parametrize("direction", ["both", "outbound"])
+def test_cut_of_almost_half_of_the_contributors_delays_no_save(tmp_path, direction):
+    with start_copy_case(tmp_path, [4, 12], **RUN, step_interval_s=16.0, max_window_size=6) as case:
+        case.wait_for_steps(1)
+        case.advance_time(12.0)
+        contributors = [machine for machine in case.list_workers(1) if machine.worker.replica.trainer.updates]
+        cut_off(case, contributors[: (len(contributors) - 1) // 2], direction)
+        assert measure_time_to_save(case) < 20

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from swarmpipe.protocol.contact import Contact
 
 GRACE_S = 0.5  # added to each deadline: a new connection and one message, at a round trip of 200 ms
-QUORUM_FRACTION = 0.6  # of a phase's messages; the pace of fewer says too little, and cheaters could influence it
+QUORUM_FRACTION = 0.6  # of a stage's replicas or parameters: the majority that a round needs, and spares
 MARGIN_RATIO = 1.2  # of a deadline to the projected duration of its phase
 SKETCH_WAIT_SHARE = 1 / 3  # of a contribution's time; the longest wait of a proof for a minority's sketches
 # Every replica has a connection to each aggregator. This leaves 40 for its other peers behind a router that allows 200.
@@ -32,7 +32,7 @@ class Deadline:
 
     def record_progress(self, now: float, arrived_count: int, awaited_count: int, own_count: int = 0) -> None:
         """The counts are of messages or bytes. own_count of those that arrived crossed no link, and set no pace."""
-        if arrived_count > own_count and arrived_count >= QUORUM_FRACTION * (arrived_count + awaited_count):
+        if arrived_count > max(own_count, awaited_count):  # A minority can neither set the pace nor withhold it.
             duration_s = (now - self.start_time) * (1 + awaited_count / (arrived_count - own_count))
             self.projected_s = min(self.projected_s, duration_s)
 

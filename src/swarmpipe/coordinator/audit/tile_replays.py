@@ -328,7 +328,7 @@ class TileReplays:
         unproven_ids = (self._challenges.keys() & aggregator_ids) - self._omitted_ids
         parties = [{replay.node_id, replay.first_peer_id} - {0} for replay in pending] + [{key} for key in unproven_ids]
         subject_ids = unproven_ids.union(replay.node_id for replay in pending)
-        max_count = max(MIN_OUTLIER_COUNT, (1 - QUORUM_FRACTION) * (len(replays) + len(unproven_ids)))
+        max_count = max(MIN_OUTLIER_COUNT, (len(replays) + len(unproven_ids) - 1) // 2)
         # One faulty node delays its own tiles and those that it audits.
         are_few = len(parties) <= max_count or bool(set.intersection(*parties))
         tiles = zip(stage.layout.tiles, self.plan.tiles, strict=False)

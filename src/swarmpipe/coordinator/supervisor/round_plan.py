@@ -22,7 +22,6 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.protocol.hosts import select_independent
 from swarmpipe.protocol.round_schedule import (
     GRACE_S,
-    QUORUM_FRACTION,
     RELAY_FANOUT,
     count_seeds,
     list_publication_groups,
@@ -137,7 +136,7 @@ def create_plan(
         is_sketched=prefers_sketches(stage.layout, len(admitted)),
     )
     seeds = plan.replicas[: count_seeds(size := len(encode(plan)))]
-    if QUORUM_FRACTION * len(admitted) <= sum(seed.node_id in admitted for seed in seeds) < len(admitted):
+    if len(admitted) / 2 < sum(seed.node_id in admitted for seed in seeds) < len(admitted):
         # The seeds alone would set the pace, and close the tiles before the others ask for a plan that was not relayed.
         contribution_s = plan.schedule.contribution_s + _get_relay_timeout_s(size) + GRACE_S
         return replace(plan, schedule=replace(plan.schedule, contribution_s=contribution_s))

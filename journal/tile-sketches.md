@@ -126,8 +126,8 @@ The price is that an aggregator can claim that many opened inputs, and use their
 ## The rules of 0.6.0
 
 No tile is saved before an **auditor** has checked its sum and replayed its optimizer, whatever `audit_rate` is. Like any check, a replay goes to one replica, and then to a referee.
-An attempt gets the time of its aggregator's remaining upload at half the median uplink, or twice the median attempt if that is longer. It also gets the phase's timeout while over 40% of the replays are open. An overdue one is cancelled, and its late result is ignored.
-If the open replays have at most an eighth of the stage, a replica gets twice the median attempt and the referee once, both scaled by its bytes over those of the median replay.
+An attempt gets the time of its aggregator's remaining upload at half the median uplink, or twice the median attempt if that is longer. It also gets the phase's timeout while half of the replays or more are open. An overdue one is cancelled, and its late result is ignored.
+If the open replays have at most an eighth of the stage, a replica and [then the referee](bugs/0.6-full-1-partition-penalizes-honest-aggregators.md) each get twice the median attempt, scaled by its bytes over those of the median replay.
 An auditor or aggregator whose replays pass a fifth of a round after the median one loses that duty after three to six steps, whose saves it can nearly double.
 
 If a tile fails, its aggregator leaves, or the referee's attempt is late, the result is revised without that aggregator's tiles, and those with a new auditor stay open checks.

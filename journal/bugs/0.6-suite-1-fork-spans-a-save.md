@@ -29,3 +29,8 @@ The last three columns cover 30 steps. With 10% of duplicated retries, the last 
 
 **What remains.** With three successors, the sender is found within 10 steps in only 161 of the 200 runs, since copies that meet at a later node leave no claim. Receivers that refuse a microbatch and still forward it
 can get its sender suspended, as before. Claims cannot tell these cases apart; that needs signed refusals. `tests/known_bugs/test_fork_attribution.py` shows it.
+
+**Signed refusals would not suffice.** A receiver can let the call time out instead, and still forward. An honest sender with two such successors then signs the same links as a sender of duplicates, so no rule on claims separates them.
+A sender that signed at most two links for a batch would make a third one a proof. That was not built: two dead or refusing successors would then cost the microbatch.
+
+**No test fails intermittently from this.** `make test` runs this cheater only in the simulator, which repeats exactly, and no test of real processes asserts on penalties. At 870cd64e, all 22 seeds below 6,000 that draw it pass.

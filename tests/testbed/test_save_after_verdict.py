@@ -89,13 +89,17 @@ def test_ready_step_is_not_saved_after_the_referee_of_its_verdict_has_crashed(tm
     assert not list_violations(case)
 
 
+def lose_evidence_and_forger(case, monkeypatch):
+    crash_referee_after_verdict(case, monkeypatch, has_evidence=False)
+    monkeypatch.setattr("swarmpipe.referee.verdicts.list_convictions", lambda *_: {})
+    case.remove_machines([machine for machine in case.world.workers if machine.node.cheat])
+    case.restart_machines(case.world.referees)
+    case.wait_for_steps(2)
+
+
 def test_saving_continues_if_no_replay_can_replace_the_lost_evidence(tmp_path, monkeypatch):
     with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
-        crash_referee_after_verdict(case, monkeypatch, has_evidence=False)
-        monkeypatch.setattr("swarmpipe.referee.verdicts.list_convictions", lambda *_: {})
-        case.remove_machines([machine for machine in case.world.workers if machine.node.cheat])
-        case.restart_machines(case.world.referees)
-        case.wait_for_steps(2)
+        lose_evidence_and_forger(case, monkeypatch)
         credit = case.state.ledger.get_credit(*case.list_cheater_ids())
         assert not case.state.flags and credit.held == credit.pending > 0
 
@@ -163,11 +167,7 @@ def test_checker_reports_a_step_between_a_stored_verdict_and_its_flag(tmp_path, 
 @pytest.mark.parametrize("is_lost", [False, True])
 def test_forger_whose_verdict_lacks_its_evidence_is_not_compensated(tmp_path, monkeypatch, is_lost):
     with start_copy_case(tmp_path, 5, 1, FORGERS, audit_rate=1.0) as case:
-        crash_referee_after_verdict(case, monkeypatch, has_evidence=False)
-        monkeypatch.setattr("swarmpipe.referee.verdicts.list_convictions", lambda *_: {})
-        case.remove_machines([machine for machine in case.world.workers if machine.node.cheat])
-        case.restart_machines(case.world.referees)
-        case.wait_for_steps(2)
+        lose_evidence_and_forger(case, monkeypatch)
         if is_lost:
             monkeypatch.setattr(save_delays, "VERDICTS_PREFIX", "absent/")
         (node_id,) = case.list_cheater_ids()

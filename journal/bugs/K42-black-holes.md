@@ -17,4 +17,6 @@ Reaching 85% therefore needs both a reaction within about two steps, and a slow 
 
 **Fix.** [A replica's share follows its deliveries](../delivery.md). The goodput is 91% of the calm run's, and 3.6% of the honest hops are unpaid, against a goal of 3%.
 
+With the repairs of restarted replicas and of claims, 4.0% are unpaid (K28; simulated, one seed). Those do not address this cause: no honest replica knows that it was the last to hold a dropped microbatch.
+
 **Test.** `tests/testbed/test_black_holes.py`. For the unpaid hops, `test_black_holes_leave_most_of_the_goodput_and_few_hops_unpaid` is an expected failure.

@@ -68,6 +68,7 @@ class Backups(msgspec.Struct):
     pin_end_steps: dict[bytes, int] = {}  # by backup id
     latest: entries.BackupFinished | None = None
     max_age_s: float = DEFAULT_MAX_BACKUP_AGE_S  # of the latest scheduled backup
+    start_step: int = -1  # of the latest backup that has begun
     min_node_id: int = 0  # A node with a lower id trusts only an authority that has not endorsed the current lab.
 
     @property
@@ -82,6 +83,10 @@ class Backups(msgspec.Struct):
     def is_pinned(self, step: int) -> bool:
         """Return whether a running backup forbids the release of objects while step is the latest."""
         return any(step < end_step for end_step in self.pin_end_steps.values())
+
+    def list_steps(self, step: int) -> list[int]:
+        """Return the steps of the latest finished backup and of a running one, while step is the latest."""
+        return ([self.latest.step] if self.latest else []) + [self.start_step] * self.is_pinned(step)
 
     def add_lab(self, grant_public_key: bytes, starts_history: bool) -> None:
         self.grant_keys.append(grant_public_key)

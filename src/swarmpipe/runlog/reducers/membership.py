@@ -90,6 +90,7 @@ def reduce_lab(state: RunState, entry: entries.Entry) -> None:
             state.stored_states = [*state.stored_states[-1:], (state.step, entry)]
         case entries.BackupStarted():
             pins = {key: end_step for key, end_step in backups.pin_end_steps.items() if state.step < end_step}
+            backups.start_step = backups.start_step if entry.backup_id in pins else state.step
             backups.pin_end_steps = pins | {entry.backup_id: state.step + PIN_STEPS}
         case entries.BackupAborted() | entries.BackupExpired():
             backups.pin_end_steps.pop(entry.backup_id, None)

@@ -12,6 +12,8 @@ from tests.cli.commands import capture_command
 from tests.cli.stored_lab import StoredLab
 from tests.ledger.paying_lab import read_csv
 from tests.ledger.test_payout_branches import Branches
+from tests.verification import test_evidence_store as evidence
+from tests.verification.test_evidence_store import swarm  # noqa: F401
 
 
 @pytest.fixture
@@ -48,3 +50,11 @@ def test_payout_that_another_lab_has_made_from_another_machine_is_not_repeated(t
     lab = branches.restore_lab(branches.first, is_complete=False) if is_restored else branches.first
     command = branches.select_lab(lab).get_payout_command("100", *["--last-payout=none"] * is_restored)
     assert capture_command(*command)[0] or not any(int(row["credit"]) for row in read_csv(command[-1]))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a worker keeps evidence only for the latest backup")
+def test_worker_can_answer_the_open_check_of_an_earlier_backup(swarm):  # noqa: F811
+    task, store = evidence.pass_check_after_backup(swarm), evidence.get_store(swarm)
+    store.backup_steps = [100]
+    evidence.apply_retention(store, 101, resolved_sequence=1)
+    assert swarm.verify(task).outcome == "passed"

@@ -1,17 +1,13 @@
 """Open bugs that keep an honest worker's credit from becoming final."""
 
 import shutil
-import signal
 from unittest import mock
 
 import pytest
 
-from swarmpipe.data.stdlib_corpus import prepare_stdlib_corpus
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.stored_steps import MissingStepError
-from tests.cli.commands import run_command
-from tests.cli.deployment import Deployment
-from tests.known_bugs.marks import mark_open, require_setup
+from tests.known_bugs.marks import mark_open
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_audit_route_cases import record_exits
 from tests.testbed.test_held_checks import wait_until_held
@@ -27,32 +23,6 @@ def test_honest_worker_that_crashes_for_good_is_paid_at_the_finish(tmp_path):
         wait_until_held(case, machine)
         case.finish_run()
     assert case.get_credit(machine).held == 0
-
-
-@pytest.mark.known_bug
-@pytest.mark.swarm
-@mark_open("a worker releases its evidence after a pass that the backup lacks", strict=False)
-def test_lossy_restore_leaves_no_honest_credit_held(tmp_path):
-    prepare_stdlib_corpus(dataset := tmp_path / "dataset")
-    with Deployment(tmp_path, dataset, settings="audit_rate = 0.25\nstep_interval_s = 0.5\n") as run:
-        run.start_lab("coordinator-0", "referee", "relay-0")
-        run.start_lab_workers()
-        run.wait_for_steps(3)
-        run_command("admin", "backup", run.lab, "--output-directory", backup := tmp_path / "backup")
-        run.wait_for_steps(17)
-        for name in ("coordinator-0", "referee", "relay-0"):
-            run.stop_process(name, signal.SIGKILL)
-        shutil.copytree(run.lab / "coordinator-0/authority", authority := tmp_path / "authority")
-        shutil.rmtree(run.lab)
-        run_command(
-            "admin", "restore", backup, run.path, "--authority", authority, "--yes", "--output-directory", run.lab
-        )
-        run.start_lab("coordinator-0", "referee", "relay-0")
-        run.wait_for_steps(10)
-        run_command("admin", "finish", run.lab)
-        status = run.wait_for_status(lambda status: status["has_ended"])
-    require_setup(status["credit"]["final"], "final credit")
-    assert status["credit"]["pending"] == 0
 
 
 @pytest.mark.known_bug

@@ -79,6 +79,33 @@ def test_unsampled_update_is_released_once_the_log_resolves_it(swarm, is_large):
     assert swarm.verify(task).outcome == "withheld" and count_files(swarm) == 0
 
 
+def pass_check_after_backup(swarm, is_sampled=True):
+    """Return a task whose check is open at a backup of step 1, and has closed long before step 100."""
+    task, store = create_task(swarm), get_store(swarm)
+    admissions = [swarm.sign_admission(task.get_evidence_id(), is_sampled=is_sampled)]
+    store.backup_steps = [1]
+    apply_retention(store, 1, admissions=admissions, checked_ids=[task.get_evidence_id()] * is_sampled)
+    for step in (2, 100):
+        apply_retention(store, step, resolved_sequence=1)
+    return task
+
+
+def test_evidence_of_a_check_that_the_latest_backup_has_open_is_kept_and_pins_nothing(swarm):
+    task = pass_check_after_backup(swarm)
+    (store := restart_store(swarm)).backup_steps = [1]
+    for step in (100, 200):
+        apply_retention(store, step, resolved_sequence=1)
+    assert swarm.verify(task).outcome == "passed" and not (store.may_be_checked or store.list_pinned_steps(1, 2))
+    store.backup_steps = [200]
+    apply_retention(store, 201, resolved_sequence=1)
+    assert count_files(swarm) == 0
+
+
+def test_backup_keeps_no_unchecked_evidence(swarm):
+    pass_check_after_backup(swarm, is_sampled=False)
+    assert count_files(swarm) == 0
+
+
 @pytest.mark.parametrize("stage_index", range(3))
 def test_power_cut_before_the_sample_is_known_loses_no_evidence(swarm, stage_index):
     task = create_task(swarm, stage_index)

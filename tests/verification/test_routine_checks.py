@@ -7,10 +7,11 @@ from swarmpipe.protocol.audit_messages import (
     AuditAssignment,
     ReceiptTask,
     RetainEvidence,
+    RetainForRestore,
     UpdateTask,
 )
 from swarmpipe.protocol.contact import REFEREE_ID
-from swarmpipe.runlog.entries import NodesMoved, TrainingEnded
+from swarmpipe.runlog.entries import BackupFinished, BackupStarted, NodesMoved, TrainingEnded
 from swarmpipe.runlog.reducers.entry import apply_entry
 from tests.verification.audit_harness import SUBJECT_ID, Harness
 from tests.verification.test_checks import open_receipt_check, open_tile_check, open_update_check, start_tile_replay
@@ -221,3 +222,16 @@ def test_accuser_cannot_keep_a_check_open_by_an_endless_upload(harness):
     assert assignment[1].contact.node_id == SUBJECT_ID
     harness.report("passed", assignment)
     assert harness.list_outcomes() == ["passed"] and not harness.audits.excluded_ids
+
+
+def test_members_learn_the_steps_of_the_latest_backup_and_of_a_running_one(harness):
+    def list_steps_after(entry):
+        apply_entry(harness.stage.state, entry)
+        harness.sent.clear()
+        harness.save_step()
+        return {tuple(message.backup_steps) for _, message in harness.sent if isinstance(message, RetainForRestore)}
+
+    step = harness.stage.state.step
+    assert list_steps_after(BackupStarted(b"first")) == list_steps_after(BackupStarted(b"first")) == {(step,)}
+    assert list_steps_after(BackupFinished(b"first", step + 1, 0.0, 1.0)) == {(step + 1,)}
+    assert list_steps_after(BackupStarted(b"second")) == {(step + 1, step + 3)}

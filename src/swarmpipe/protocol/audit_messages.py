@@ -187,6 +187,12 @@ class EvidenceLost(Message, frozen=True):
     check_ids: list[Digest]
 
 
+class RetainForRestore(Message, frozen=True):
+    """From a supervisor, before RetainEvidence. A restore of a backup reopens the checks that were open at its step."""
+
+    backup_steps: list[int]
+
+
 class RetainEvidence(Message, frozen=True):
     """From a supervisor, with everything that the receiver must keep. Evidence is released only on this message."""
 

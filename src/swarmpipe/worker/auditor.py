@@ -22,6 +22,7 @@ from swarmpipe.protocol.audit_messages import (
     ReceiptsConsumed,
     ReplayCancelled,
     RetainEvidence,
+    RetainForRestore,
     ScreenTask,
     TileTask,
     Verdict,
@@ -162,6 +163,7 @@ class Auditor:
             AuditAssignment: (self.handle_task, COORDINATORS),
             ReplayCancelled: (self.handle_cancellation, COORDINATORS),
             RetainEvidence: (self.handle_retention, COORDINATORS),
+            RetainForRestore: (self.handle_backup_steps, COORDINATORS),
         }
 
     @property
@@ -217,6 +219,9 @@ class Auditor:
         evidence, step_span = self.context.evidence, get_step_span(self.context.config)
         for checkpoints in (self._checkpoints, *self._former_checkpoints):
             checkpoints.pinned_steps = evidence.list_pinned_steps(checkpoints.layout.stage_index, step_span)
+
+    def handle_backup_steps(self, connection: Connection, message: RetainForRestore) -> None:
+        self.context.evidence.backup_steps = message.backup_steps
 
     def handle_retention(self, connection: Connection, message: RetainEvidence) -> None:
         context = self.context

@@ -24,6 +24,7 @@ from swarmpipe.protocol.audit_messages import (
     ReceiptsConsumed,
     ReceiptTask,
     RetainEvidence,
+    RetainForRestore,
     TileTask,
     UpdateTask,
     Verdict,
@@ -454,4 +455,6 @@ class AuditScheduler:
             ],
         )
         if node_id in self._members:
+            if backup_steps := state.backups.list_steps(state.step):
+                self._stage.send(node_id, RetainForRestore(backup_steps))
             self._stage.send(node_id, message)

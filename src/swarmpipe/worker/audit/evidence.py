@@ -62,6 +62,7 @@ class EvidenceStore:
         self._stored_headers = self._read_stored_headers()  # of earlier processes' updates, by sequence
         # of the latest update, unless its admission has sampled it
         self._last_header = self._stored_headers.get(max(self._stored_headers, default=-1))
+        self.backup_steps: Sequence[int] = ()  # of the latest RetainForRestore
         self._held_steps: dict[bytes, int] = {}  # By evidence id, a bundle is not released up to this saved step.
 
     @property
@@ -91,7 +92,8 @@ class EvidenceStore:
 
     def list_pinned_steps(self, stage_index: int, step_span: int) -> set[int]:
         """Return the saved steps of a stage that an open check can need."""
-        keys = (bundle.key for bundle in self._list_bundles() if bundle.is_checked or bundle.is_synced)
+        bundles = (bundle for bundle in self._list_bundles() if not bundle.is_for_restore)  # A backup has their steps.
+        keys = (bundle.key for bundle in bundles if bundle.is_checked or bundle.is_synced)
         return {key.step + offset for key in keys if key.stage_index == stage_index for offset in range(step_span + 1)}
 
     def register(self, blob: Blob) -> Blob:
@@ -233,7 +235,8 @@ class EvidenceStore:
             for evidence_id, bundle in list(self._bundles.items()):
                 if bundle.is_checked:
                     bundle.last_step = max(bundle.last_step, message.step + FAILOVER_STEPS)
-                bundle.is_checked = evidence_id in checked_ids
+                    bundle.was_checked = True
+                bundle.is_checked, bundle.is_for_restore = evidence_id in checked_ids, False
                 bundle.needs_tiles = evidence_id in message.contributed_ids
                 if not (bundle.needs_tiles or evidence_id in self._updates or evidence_id in message.screened_ids):
                     bundle.tiles = None
@@ -245,7 +248,10 @@ class EvidenceStore:
                     and bundle not in self._syncing_passes
                     and (message.step > bundle.last_step or self._round_ids.get(evidence_id) in abandoned_ids)
                 ):
-                    self._release_bundle(bundle)
+                    steps = range(bundle.key.step - 1, bundle.last_step + 1)  # A tile's key has its unsaved step.
+                    bundle.is_for_restore = bundle.was_checked and any(step in steps for step in self.backup_steps)
+                    if not bundle.is_for_restore:
+                        self._release_bundle(bundle)
 
     def sync_unanswered_bundles(self) -> None:
         """Sync every bundle that may be sampled, before this process exits. Blocking."""

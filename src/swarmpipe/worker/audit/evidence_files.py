@@ -44,6 +44,8 @@ class Bundle:
     last_step: int  # After this step, the bundle is released unless the supervisor lists it.
     needs_sync: bool = False  # The bundle belongs on disk.
     is_checked: bool = False
+    was_checked: bool = False
+    is_for_restore: bool = False  # It is kept only because a backup has its check open.
     is_synced: bool = False
     has_failed_sync: bool = False
     path: Path | None = None

@@ -24,6 +24,15 @@ A file is covered if its number and each account's total credit are at most thos
 Another lab may have paid in its place. Its file is therefore written only if no other file exceeds the totals from which it started, under a lock on the state directory.
 If the operator gives such a file, the unconfirmed payout counts only as far as that file covers it, since counting it whole would lose credit that nobody has paid. `check` counts a payout as paid from its confirmation on.
 
+## Cost
+
+CPU seconds of five consecutive payouts, measured once in one process, with the leader's rules and without a network. Each earlier payout is read once.
+
+| Accounts | 0.6.0 | Now |
+|---|---|---|
+| 5 | 0.02 to 0.06 | 0.02 to 0.07 |
+| 50,000 | 0.95 to 1.02 | 1.17, 1.55, 1.88, 2.23, 2.52 |
+
 ## Wrong guesses
 
 - **Numbers order the payouts.** A payout without rows takes a number and leaves no readable file, so a later payout of another lab can have a lower number.

@@ -1,6 +1,7 @@
 """A process frees its former stage, even if a job that uses it was still running."""
 
 import asyncio
+import gc
 import threading
 import time
 import weakref
@@ -8,11 +9,13 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.runlog.entries import SettingsChanged
 from swarmpipe.volunteer import runner
 from swarmpipe.volunteer.limits import Limits
 from swarmpipe.worker import process
 from swarmpipe.worker.compute import Urgency
 from swarmpipe.worker.settings import WorkerSettings
+from tests.testbed.honest_cases import start_honest_case
 
 
 class Stage:
@@ -64,3 +67,13 @@ def test_former_replica_is_collected_after_a_job_of_several_seconds():
     del stage
     asyncio.run(asyncio.wait_for(process.collect_until_freed(reference), 60))
     assert reference() is None
+
+
+def test_nothing_references_the_replica_that_new_settings_have_replaced(tmp_path):
+    with start_honest_case(tmp_path, {}) as case:
+        case.wait_for_steps(2)
+        references = [weakref.ref(machine.worker.replica.trainer) for machine in case.world.workers]
+        case.operate_run(SettingsChanged({"microbatch_size": 2}))
+        case.wait_for_steps(4)
+        gc.collect()
+        assert [reference() for reference in references] == [None] * len(references)

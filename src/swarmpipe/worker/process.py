@@ -342,7 +342,7 @@ class Worker:
         self.replica.is_audit_only = settings.is_audit_only or bool(self._exit_error)
         self._refresh_enabled()
         self._replica_task = self._tasks.spawn_service(self.replica.run())
-        self._tasks.spawn(self._leave_when_finished(context))
+        context.tasks.spawn(self._leave_when_finished(context))  # It references the replica, so it must end with it.
 
     def _drain_with_error(self, error: UserError) -> None:
         self._exit_error = error

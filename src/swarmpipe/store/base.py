@@ -10,6 +10,7 @@ from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.runtime.errors import UnavailableError
 
 MAX_OBJECT_BYTES = 8 << 20  # One object fits in one request. Larger data is stored in parts.
+MAX_STORED_BYTES = 32 << 20  # A stage record has no parts, but fits in a frame. A longer file is damaged, and not read.
 _KEY_PATTERN = re.compile(r"\w[\w.-]{0,199}(/\w[\w.-]{0,199}){0,7}", re.ASCII)
 
 

@@ -15,7 +15,7 @@ from swarmpipe.protocol.blobs import DIGEST_SIZE
 from swarmpipe.storage.database import CorruptRowError, Database
 from swarmpipe.storage.files import create_directory, delete_file, sync_directory, write_durably
 from swarmpipe.store import index
-from swarmpipe.store.base import compute_checksum, extract_data, is_valid_key
+from swarmpipe.store.base import MAX_STORED_BYTES, compute_checksum, extract_data, is_valid_key
 from swarmpipe.store.messages import PAGE_KEY_COUNT, Cursor, ObjectCopy, is_present
 
 STORE_DIRECTORY_NAME = "store"
@@ -69,9 +69,9 @@ class ObjectDirectory:
         read_error = ""
         try:
             with self.get_object_path(key).open("rb") as file:
-                if (byte_count := os.fstat(file.fileno()).st_size - DIGEST_SIZE) > max_bytes:
+                if max_bytes < (byte_count := os.fstat(file.fileno()).st_size - DIGEST_SIZE) <= MAX_STORED_BYTES:
                     return ObjectCopy(version, byte_count)
-                if (data := extract_data(key, file.read())) is not None:
+                if byte_count <= MAX_STORED_BYTES and (data := extract_data(key, file.read())) is not None:
                     self.damaged_keys.discard(key)  # A read error can be transient.
                     return ObjectCopy(version, byte_count, data)
         except OSError as error:  # Raising it would let one unreadable file block the refill of a peer.
@@ -192,8 +192,8 @@ class ObjectDirectory:
         return [key for key in unindexed_keys if not is_failed_fence(key) and self._is_intact(key)]
 
     def _is_intact(self, key: str) -> bool:
-        with contextlib.suppress(OSError):
-            return extract_data(key, self.get_object_path(key).read_bytes()) is not None
+        with contextlib.suppress(OSError), self.get_object_path(key).open("rb") as file:
+            return extract_data(key, file.read(MAX_STORED_BYTES + DIGEST_SIZE)) is not None
         return False
 
     def _index_files(self, connection: sqlite3.Connection) -> None:

@@ -15,6 +15,7 @@ from swarmpipe.storage import s3_client
 from swarmpipe.storage.s3_client import CREDENTIAL_VARIABLES, create_s3_client, describe_s3_error
 from swarmpipe.store.base import (
     MAX_OBJECT_BYTES,
+    MAX_STORED_BYTES,
     DamagedObjectError,
     check_key,
     compute_checksum,
@@ -74,9 +75,10 @@ class S3Store:
             if (response := await self._open_object(key)) is None:
                 return None
             chunks = []
-            async for chunk in response.stream(min_chunk_size=4 * SMALL_OBJECT_BYTES):
-                chunks.append(chunk)
-                restart_timeout()
+            if int(response.meta["size"]) - DIGEST_SIZE <= MAX_STORED_BYTES:
+                async for chunk in response.stream(min_chunk_size=4 * SMALL_OBJECT_BYTES):
+                    chunks.append(chunk)
+                    restart_timeout()
         if (data := extract_data(key, b"".join(chunks))) is None:
             self._damage_times[key] = time.monotonic()
             raise DamagedObjectError(f"{key} in the store {self._url} is damaged")

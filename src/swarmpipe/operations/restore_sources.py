@@ -24,7 +24,7 @@ from swarmpipe.runtime.errors import UnavailableError, UserError
 from swarmpipe.runtime.timeouts import REQUEST_TIMEOUT_S
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import Store
-from swarmpipe.store.locations import count_complete_directories, list_store_directories, open_store
+from swarmpipe.store.locations import list_store_directories, open_store, select_current_directories
 from swarmpipe.store.original import CheckOriginal, is_original
 from swarmpipe.transport.certificates import AUTHORITY_FILE, Credentials
 
@@ -148,16 +148,30 @@ async def _open_directory(directory: Path, stack: AsyncExitStack) -> Source:
             directory = directory.resolve().parent
             positions += _read_cached_positions(directory)
     source = Source(str(directory), await _open_stored(directory, stack), files=files, cached_positions=positions)
-    for path in list_store_directories(directory):
+    for path in (store_paths := list_store_directories(directory)):
         if (path.parent / AUTHORITY_FILE).read_bytes() != node.credentials.authority_pem:
             raise UnusableSourceError(f"{path.parent} belongs to another lab than {node.path}")
-        source.directories[path] = is_original(path) and bool(count_complete_directories(path))
+    current_paths = select_current_directories(_find_node_ids(store_paths))
+    source.directories = {path: path in current_paths and is_original(path) for path in store_paths}
     source.quorum_size = len(description.coordinators) // 2 + 1
     if (count := sum(source.directories.values())) < source.quorum_size:
         source.doubt = f"{count} of its {len(description.coordinators)} directories are here, complete and original"
         if copy_paths := [path for path in source.directories if not is_original(path)]:
             source.doubt += f" ({copy_paths[0]} is a copy, or no coordinator of this release has run on it)"
+        elif old_paths := [path for path in store_paths if path not in current_paths]:
+            source.doubt += f" ({old_paths[0]} is incomplete or old, or its coordinator has another directory)"
     return source
+
+
+def _find_node_ids(store_paths: list[Path]) -> dict[Path, int]:
+    """Return the coordinator of each store directory. Of one coordinator's, only that with the latest key remains."""
+    peers = {}
+    for path in store_paths:
+        with contextlib.suppress(UserError):
+            peers[path] = Credentials.load(path.parent).peer
+    sorted_paths = sorted(peers, key=lambda path: (peers[path].generation, is_original(path)))
+    latest_paths = {peers[path].node_id: path for path in sorted_paths}
+    return {path: node_id for node_id, path in latest_paths.items()}
 
 
 async def _find_live_doubt(client: AdminClient) -> str:

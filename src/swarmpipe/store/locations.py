@@ -2,7 +2,7 @@
 
 import contextlib
 import tempfile
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 
 from swarmpipe.protocol.contact import Contact
@@ -57,6 +57,28 @@ def count_complete_directories(path: Path) -> int:
         with contextlib.suppress(UserError), contextlib.closing(ObjectDirectory(store_path, read_only=True)) as opened:
             count += opened.is_complete
     return count
+
+
+def select_current_directories(node_ids: Mapping[Path, int]) -> list[Path]:
+    """Return the complete store directories that have each row that another has copied from their coordinator.
+
+    node_ids has the coordinator of each directory. One that lacks such a row is an old image, or was replaced.
+    """
+    with contextlib.ExitStack() as stack:
+        directories = []
+        for path in node_ids:
+            with contextlib.suppress(UserError):
+                directories.append(stack.enter_context(contextlib.closing(ObjectDirectory(path, read_only=True))))
+        return [
+            directory.path
+            for directory in directories
+            if directory.is_complete
+            and all(
+                directory.contains_cursor(peer.get_cursor(node_ids[directory.path]))
+                for peer in directories
+                if peer is not directory
+            )
+        ]
 
 
 def _open_for_reading(path: Path, stack: contextlib.AsyncExitStack) -> ObjectDirectory:

@@ -18,6 +18,7 @@ from swarmpipe.operations.store_copy import (
     ManifestKey,
     copy_log,
     copy_objects,
+    list_later_verdict_keys,
     list_manifests,
     put_manifest,
     retry_request,
@@ -156,6 +157,8 @@ async def _copy_store(
         previous = await _find_previous_backup(target, destination, archive)
         if "://" in destination:  # the second copy of these files, which a directory has beside its store
             await retry_request(put_lab_files, target, files)
+        # A lossy restore may have dropped these. Those that source has are copied again.
+        await map_concurrently(target.delete, await list_later_verdict_keys(target, previous.entry_count))
         damaged_keys = await copy_objects(source, target, report)
         verification = await verify_store(
             target,

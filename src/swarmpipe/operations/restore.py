@@ -29,7 +29,7 @@ from swarmpipe.operations.restore_settings import describe_unapplied_settings
 from swarmpipe.operations.restore_sources import SOURCE_ERRORS, Source, is_same_url
 from swarmpipe.operations.run_file import load_run_file, read_toml
 from swarmpipe.operations.store_check import TrackedStore, Verification, verify_store
-from swarmpipe.operations.store_copy import copy_log, copy_objects, list_manifests
+from swarmpipe.operations.store_copy import copy_log, copy_objects, list_later_verdict_keys, list_manifests
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
 from swarmpipe.operations.update import find_changes
 from swarmpipe.protocol.contact import Contact
@@ -49,11 +49,11 @@ from swarmpipe.runlog.stored_log import (
     write_marker,
 )
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.files import write_durably
 from swarmpipe.store.base import Store
 from swarmpipe.store.locations import open_store
 from swarmpipe.transport.certificates import read_rank
-from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX, parse_verdict_key
 
 GENERATION_SPREAD = 1000  # of the random part, which gives concurrent restores different generations
 MAX_LISTED_LOSS_COUNT = 5
@@ -213,7 +213,11 @@ class _Restore:
     async def _copy_and_verify(self, sources: list[Source]) -> Verification:
         await update_archive(self._archive, self._source.store, self._source.entry_count)
         self._state = state = require_state(self._archive)
-        damaged_keys = [key for item in sources for key in await copy_objects(item.store, self._target, self._report)]
+        damaged_keys = [
+            key
+            for item in sources
+            for key in await copy_objects(item.store, self._target, self._report, item.entry_count)
+        ]
         copies = [self._given.store] * (self._given is not self._source)
         repairable_keys = {key for store in copies * self._is_in_place for key in await store.list_keys("")}
         skipped_count = max((item.stop for item in self._archive.list_pending_ranges(RECORDS_KIND)), default=0)
@@ -277,9 +281,8 @@ class _Restore:
     async def _create_lab(self, generation: int) -> None:
         archive, state, target = self._archive, self._state, self._target
         self._write_directories(generation)
-        for key in await target.list_keys(VERDICTS_PREFIX) if self._loss_reason else ():
-            if (flag := parse_verdict_key(key)) and flag.entry_count > state.entry_count:
-                await target.delete(key)  # Its weights are lost, and another node may get its node id.
+        if self._loss_reason:
+            await map_concurrently(target.delete, await list_later_verdict_keys(target, state.entry_count))
         grant_key = LabDirectory.open(self._directory / "coordinator-0").load_secret().grant_signer.public_key
         revokes_invites = self._predecessor.authority is None
         entry = RunRestored(

@@ -24,6 +24,7 @@ from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import DamagedObjectError, LostObjectError, Store, require_object
 from swarmpipe.transport.certificates import AUTHORITY_FILE
+from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX, parse_verdict_key
 
 T = TypeVar("T")
 
@@ -108,14 +109,24 @@ async def map_with_progress(
             report(f"{verb} {count:,} of {len(keys):,} objects.")
 
 
-async def copy_objects(source: Store, target: Store, report: Callable[[str], None]) -> list[str]:
+async def list_later_verdict_keys(store: Store, entry_count: int) -> list[str]:
+    """Return the verdicts that follow a log of entry_count entries. Another history may reuse their node ids."""
+    keys = await store.list_keys(VERDICTS_PREFIX)
+    return [key for key in keys if (flag := parse_verdict_key(key)) and flag.entry_count > entry_count]
+
+
+async def copy_objects(
+    source: Store, target: Store, report: Callable[[str], None], entry_count: int | None = None
+) -> list[str]:
     """Copy what target does not list, except the log. Return the keys of which source has no intact copy.
 
+    entry_count is that of the log of source, if it is a backup.
     Raises UnavailableError for any other failure. Only verify_store shows whether target has what the log needs.
     """
-    present_keys, damaged_keys = set(await target.list_keys("")), list[str]()
+    skipped_keys, damaged_keys = set(await target.list_keys("")), list[str]()
+    skipped_keys.update(await list_later_verdict_keys(source, entry_count) if entry_count else ())
     keys = [
-        key for key in await source.list_keys("") if key not in present_keys and not key.startswith(UNCOPIED_PREFIXES)
+        key for key in await source.list_keys("") if key not in skipped_keys and not key.startswith(UNCOPIED_PREFIXES)
     ]
 
     async def copy_object(key: str) -> None:

@@ -86,7 +86,7 @@ def _check_store(location: RunLocation, archive: Archive, state: RunState, findi
                     message = f"the flag of node {flag.node_id} has no evidence: {error}"
                     _report_missing(location, findings, Promise.CREDIT_AND_EXCLUSION, message)
             else:
-                _replay_flag(path, flag, findings)
+                _replay_flag(path, flag, state, findings)
 
 
 def _report_missing(location: RunLocation, findings: Findings, promise: Promise, message: str) -> None:
@@ -112,9 +112,9 @@ def _report_missing(location: RunLocation, findings: Findings, promise: Promise,
         )
 
 
-def _replay_flag(path: Path, flag: Flag, findings: Findings) -> None:
+def _replay_flag(path: Path, flag: Flag, state: RunState, findings: Findings) -> None:
     try:
-        replay = replay_evidence(path)
+        replay = replay_evidence(path, state.backups.grant_keys)
     except EarlierEvidenceError:
         findings.coverage["flags of earlier releases"] += 1
         findings.add_warning(f"only an earlier release can replay the evidence against node {flag.node_id}")

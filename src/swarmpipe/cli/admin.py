@@ -2,6 +2,7 @@
 
 import argparse
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -206,19 +207,19 @@ def run_evidence(arguments: argparse.Namespace) -> None:
     path = arguments.output or Path(f"evidence-{node_id}.bin")
     download_evidence(location, archive, flag, path)
     print(f"Wrote {path}. Replaying it:", flush=True)
-    print_replay(path, location)
+    print_replay(path, location, state.backups.grant_keys)
 
 
 def run_replay(arguments: argparse.Namespace) -> None:
     print_replay(arguments.path, None)
 
 
-def print_replay(path: Path, location: "RunLocation | None") -> None:
+def print_replay(path: Path, location: "RunLocation | None", grant_keys: Sequence[bytes] = ()) -> None:
     """With location, the weights in the file must be those of its log."""
     from swarmpipe.runlog.replica import read_summaries
     from swarmpipe.verification.evidence import replay_evidence
 
-    replay = replay_evidence(path)
+    replay = replay_evidence(path, grant_keys)
     if location and replay.weights_roots:
         archive, stage_index = location.open_archive(), replay.header.task.stage_index
         for step, weights_root in replay.weights_roots.items():

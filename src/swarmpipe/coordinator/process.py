@@ -230,6 +230,7 @@ class Coordinator:
         self.state = self.replica.state
         if self.state.dataset_digest != dataset.digest:
             raise UserError("the dataset differs from the one that this run was created with")
+        self.lab.check_secret(self.state.backups.grant_keys)
         self.events.emit("caught_up", step=self.state.step)
 
     async def _record_witness(self, connection: Connection, message: ReadCurrentLog) -> Page:

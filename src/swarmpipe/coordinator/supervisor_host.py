@@ -69,6 +69,7 @@ class SupervisorHost:
         assert state is not None
         if state.dataset_digest != dataset.digest:
             raise UserError("the dataset differs from the one that this run was created with")
+        self.lab.check_secret(state.backups.grant_keys)
         self._events.emit("caught_up", step=state.step)
         mixture = Mixture(
             dataset, state.config, state.data_phases, self.settings.directory / "shards", self.lab.create_keyring()

@@ -34,6 +34,8 @@ from swarmpipe.transport.certificates import CertificateAuthority, Credentials
 LAB_FORMAT_VERSION = 2
 DESCRIPTION_FILE_NAME = "run.json"
 SECRET_FILE_NAME = "run.secret"
+SECRET_SIZE = 32
+SECRET_REMEDY = "copy that file from a coordinator or a referee of this lab"
 ARCHIVE_FILE_NAME = "archive.sqlite"
 UPGRADE_DIRECTORY_NAME = "before-upgrade"  # `admin upgrade` moves an earlier release's files there.
 AUTHORITY_DIRECTORY_NAME = "authority"
@@ -101,7 +103,14 @@ class LabDirectory:
         return next(contact for contact in contacts if contact.node_id == self.credentials.peer.node_id)
 
     def load_secret(self) -> RunSecret:
-        return RunSecret((self.path / SECRET_FILE_NAME).read_bytes())
+        if len(key := (self.path / SECRET_FILE_NAME).read_bytes()) != SECRET_SIZE:
+            raise UserError(f"{self.path / SECRET_FILE_NAME} has {len(key)} bytes, not {SECRET_SIZE}; {SECRET_REMEDY}")
+        return RunSecret(key)
+
+    def check_secret(self, grant_keys: Sequence[bytes]) -> None:
+        """grant_keys are those of the whole log. With another secret, honest work would look forged."""
+        if grant_keys[-1] not in (b"", self.load_secret().grant_signer.public_key):
+            raise UserError(f"{self.path / SECRET_FILE_NAME} is damaged, or belongs to another lab; {SECRET_REMEDY}")
 
     def create_keyring(self) -> LocationKeyring:
         return LocationKeyring(self.load_secret().derive("dataset locations"), self.description.weights)
@@ -177,7 +186,7 @@ def create_lab_directories(
         marks_originals=True,
     )
     authority = CertificateAuthority.create(f"swarmpipe-{secrets.token_hex(4)}", predecessor, generation)
-    run_secret = secrets.token_bytes(32)
+    run_secret = secrets.token_bytes(SECRET_SIZE)
     members: list[tuple[str, int, Role]] = [("admin", ADMIN_ID, "admin")]
     members += [(get_referee_name(i), REFEREE_IDS[i], "referee") for i in range(len(referees))]
     members += [(f"coordinator-{i}", FIRST_COORDINATOR_ID + i, "coordinator") for i in range(len(coordinators))]

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import mmap
 import tempfile
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -120,8 +120,11 @@ class EvidenceReplay:
         )
 
 
-def replay_evidence(path: Path) -> EvidenceReplay:
-    """Verify the task again from the file alone. Call it outside an event loop."""
+def replay_evidence(path: Path, grant_keys: Sequence[bytes] = ()) -> EvidenceReplay:
+    """Verify the task again from the file. Call it outside an event loop.
+
+    grant_keys are those of the log. If the referee had another key, a verdict that they change proves nothing.
+    """
     verify_kernels()
     evidence = verify_evidence(path)
     with path.open("rb") as file:
@@ -139,7 +142,7 @@ def replay_evidence(path: Path) -> EvidenceReplay:
             raise UnavailableError("it is not in the evidence file")
         return Chunks([bytes(chunks[key]) for key in keys], header.digests[request.root])
 
-    async def verify(directory: Path) -> Verdict:
+    async def verify(directory: Path, further_keys: Sequence[bytes]) -> Verdict:
         fetcher, replayer = ChunkFetcher(request_chunks, header.config, directory), LocalReplayer(layout, steps)
         keys = header.public_keys
         materials = Materials(
@@ -150,12 +153,17 @@ def replay_evidence(path: Path) -> EvidenceReplay:
             header.grant_public_key,
             "fp32",
             True,
-            former_grant_keys=header.former_grant_keys,
+            former_grant_keys=[*header.former_grant_keys, *filter(None, further_keys)],
         )
         return await verify_task(header.task, header.seed, materials)
 
-    with tempfile.TemporaryDirectory() as directory:
-        verdict = asyncio.run(verify(Path(directory)))
+    def replay_task(further_keys: Sequence[bytes] = ()) -> Verdict:
+        with tempfile.TemporaryDirectory() as directory:
+            return asyncio.run(verify(Path(directory), further_keys))
+
+    verdict = replay_task()
+    if grant_keys and header.grant_public_key not in grant_keys and replay_task(grant_keys).reason != verdict.reason:
+        verdict = Verdict("withheld", "the referee's run.secret was not that of the log")
     if (verdict.outcome, verdict.reason) == ("withheld", INEXACT_REASON):
         raise EarlierEvidenceError(f"{path} is intact, but {INEXACT_REASON}")
     return EvidenceReplay(evidence.evidence_id, header, verdict, evidence.weights_roots)

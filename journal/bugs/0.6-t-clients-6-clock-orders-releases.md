@@ -10,7 +10,7 @@
 
 | Option | Why not |
 |---|---|
-| `admin release` refuses a release that is dated ahead | The first fix. A static site never runs that command. With a recorded serial it would also refuse the corrected release, so it is deleted |
+| `admin release` refuses a release that is dated ahead | The first fix. A static site never runs that command. The check remains, and reads the date from the expiry, since the serial of the corrected release is ahead too |
 | A counter without the clock | A copy of the key's directory from a backup would repeat serials |
 
 **Cost.** The key's directory must be writable. An older copy of it still signs by its clock alone; `admin release` then names the copy to use.

@@ -25,10 +25,10 @@ def test_release_of_a_rotated_key_succeeds_one_that_is_dated_ahead(tmp_path, mon
     with ReleaseServer(tmp_path) as server:
         with monkeypatch.context() as patch:
             patch.setattr(signing.time, "time_ns", lambda: int((time.time() + 9 * 3600) * 1e9))
-            published, _ = read_release(server.sign_release("1.0"))
+            published = Metadata.from_file(str(server.sign_release("1.0") / "timestamp.json")).signed
         run_command("admin", "new-release-key", tmp_path / "new-key", "--url", server.url, "--previous", server.key)
         index, _ = read_release(server.sign_release("2.0", key=tmp_path / "new-key"))
-    assert index.serial == published.serial + 1
+    assert index.serial == published.version + 1
 
 
 def test_damaged_serial_is_reported(tmp_path):

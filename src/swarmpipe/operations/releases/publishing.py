@@ -2,6 +2,7 @@
 
 import functools
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,12 +11,14 @@ from tuf.api.exceptions import DownloadError, DownloadHTTPError, RepositoryError
 from tuf.api.metadata import Metadata, Targets
 from tuf.ngclient import FetcherInterface, Updater
 
-from swarmpipe.operations.releases.signing import list_root_paths
+from swarmpipe.operations.releases.signing import RELEASE_LIFETIME, list_root_paths
 from swarmpipe.protocol.releases import TERMS_FIELD, ReleaseTerms, parse_version
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.store.base import MAX_OBJECT_BYTES, Store
 from swarmpipe.store.blobs import put_file
 from swarmpipe.store.releases import ReleaseIndex, fetch_index, get_build_key, list_index_keys, put_index
+
+MAX_CLOCK_ERROR_S = 600
 
 
 class _DirectoryFetcher(FetcherInterface):
@@ -43,6 +46,9 @@ def read_release(directory: Path) -> tuple[ReleaseIndex, ReleaseTerms]:
     except (RepositoryError, DownloadError) as error:
         raise UserError(f"{directory} is not an intact signed release: {error}") from error
     terms, serial = msgspec.convert(targets.unrecognized_fields[TERMS_FIELD], ReleaseTerms), targets.version
+    # A server could replay such a release for longer, and no other copy of the key could sign a successor until then.
+    if (lead_s := (targets.expires - RELEASE_LIFETIME).timestamp() - time.time()) > MAX_CLOCK_ERROR_S:
+        raise UserError(f"{directory} is dated {lead_s:,.0f} s ahead; correct the signer's clock, and sign again")
     names = ["install.sh", "install.ps1", "timestamp.json", f"{serial}.snapshot.json", f"{serial}.targets.json"]
     small_files = {path.name: path.read_bytes() for path in (*root_paths, *(directory / name for name in names))}
     return ReleaseIndex(serial, terms.version, small_files, list(builds)), terms

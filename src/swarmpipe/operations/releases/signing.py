@@ -88,9 +88,9 @@ def sign_release(directory: Path, key_directory: Path, at_step: int, spread_s: i
         )
     terms = ReleaseTerms(versions[0], read_url(root_paths[-1]), at_step, spread_s)
     # Workers refuse a serial below one that they have seen. The clock orders the releases of two copies of a key.
-    serial = max(time.time_ns() // 10**6, _read_last_serial(key_directory) + 1)
+    serial = max(time_ms := time.time_ns() // 10**6, _read_last_serial(key_directory) + 1)
     _write_last_serial(key_directory, serial)
-    expiry = datetime.now(UTC) + RELEASE_LIFETIME
+    expiry = datetime.fromtimestamp(time_ms // 1000, UTC) + RELEASE_LIFETIME
     targets = Targets(serial, expires=expiry, unrecognized_fields={TERMS_FIELD: msgspec.to_builtins(terms)})
     shutil.rmtree(output_directory := directory / SIGNED_DIRECTORY_NAME, ignore_errors=True)
     output_directory.mkdir()

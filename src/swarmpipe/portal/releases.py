@@ -5,7 +5,7 @@ import contextlib
 import hashlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from aiohttp import web
@@ -45,7 +45,7 @@ class ReleaseMirror:
         """The copy stays available while the lab is down, as during its upgrade."""
         verification_time = -math.inf
         while True:
-            delay_s = POLL_INTERVAL_S
+            delay_s, index = POLL_INTERVAL_S, None
             try:
                 is_due = time.monotonic() >= verification_time + VERIFICATION_INTERVAL_S
                 index = await fetch_latest_index(self._store, None if is_due else self._index)
@@ -55,7 +55,11 @@ class ReleaseMirror:
                 self.error = ""
             except (UnavailableError, OSError, ProtocolError) as error:
                 self.error = f"cannot copy the latest release: {error}"
-                if isinstance(error, ProtocolError):  # Another download would have the same damage.
+                if isinstance(error, OSError) and index and self._index not in (None, index):
+                    # The latest release may withdraw the served one, whose builds also take the space that it needs.
+                    self._index = None
+                    self._delete_files(index.build_names)
+                elif not isinstance(error, UnavailableError):  # Another download would fail in the same way.
                     delay_s = VERIFICATION_INTERVAL_S
             await asyncio.sleep(delay_s)
 
@@ -74,8 +78,11 @@ class ReleaseMirror:
                 partial_path.replace(path)
         await asyncio.to_thread(write_durably, self._directory / INDEX_FILE_NAME, [encode(index)])
         self._index = index
-        for path in self._directory.iterdir():
-            if path.name not in (INDEX_FILE_NAME, *index.build_names):
+        self._delete_files([INDEX_FILE_NAME, *index.build_names])
+
+    def _delete_files(self, kept_names: Collection[str]) -> None:
+        for path in self._directory.glob("*"):
+            if path.name not in kept_names:
                 with contextlib.suppress(OSError):
                     path.unlink()
 

@@ -6,6 +6,7 @@ None. Those modules import their implementation inside that function, so that --
 
 import argparse
 import atexit
+import contextlib
 import gc
 import importlib
 import io
@@ -50,6 +51,15 @@ def _occupy_standard_descriptors() -> None:
     os.close(descriptor)
 
 
+def _discard_unwritable_errors() -> None:
+    """The interpreter exits with status 120 if it cannot flush stderr, and a service manager would then restart it."""
+    with contextlib.suppress(AttributeError, ValueError):  # stderr is None or closed
+        try:
+            sys.stderr.flush()
+        except OSError:
+            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stderr.fileno())
+
+
 def main(argv: Sequence[str] | None = None) -> int:
     if sys.platform != "win32":
         _occupy_standard_descriptors()
@@ -59,6 +69,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     if isinstance(sys.stdout, io.TextIOWrapper):  # Windows redirects in a code page that lacks most characters.
         sys.stdout.reconfigure(errors="backslashreplace")
     atexit.register(gc.freeze)  # Finalization then skips its collections, which scan every imported module.
+    atexit.register(_discard_unwritable_errors)
     try:
         exit_status = arguments.run(arguments) or 0
         sys.stdout.flush()

@@ -180,6 +180,10 @@ class Mixture:
             self._configs[key] = self._config.replace_values(**shape, sequence_chunk_count=1)
         return self._configs[key]
 
+    def get_location_key(self, index: int) -> object:
+        """Return a value that changes when the dataset moves. It needs no decryption, unlike the location."""
+        return [(record.location, record.sealed_location) for record in self._phases[-1].datasets[index : index + 1]]
+
     def open_dataset(self, index: int) -> Dataset:
         if index >= len(self._phases[-1].datasets):
             raise UserError(f"this copy of the log has no dataset with {index=} yet")

@@ -60,6 +60,7 @@ class Evaluator:
         stages: Sequence[StageCopy],
         open_dataset: Callable[[int], Dataset],
         threads: Mapping[str, AccountedThread],
+        get_location_key: Callable[[int], object] = lambda dataset_index: None,
     ) -> None:
         """threads has one for the split "report" and one for "scoring"."""
         self.dataset_errors: dict[tuple[int, str], str] = {}  # of the latest read, by dataset index and split
@@ -69,7 +70,7 @@ class Evaluator:
         self._stages = stages
         self._open_dataset = open_dataset
         self._threads = threads
-        self.reader = HeldoutReader[Tokens]()
+        self.reader = HeldoutReader[Tokens](get_location_key)
         self._node_id = endpoint.credentials.peer.node_id
         self._buffers: dict[bytes, bytearray] = {}  # the input, and then the output, of each transfer
         endpoint.register(WriteTensor, lambda _, message: self._write_part(message), ["referee"])

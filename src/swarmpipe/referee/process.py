@@ -177,7 +177,9 @@ class Referee:
             settings.directory / "dataset-cache",
             self.lab.create_keyring(),
         )
-        self._evaluator = Evaluator(endpoint, monitor, state.get_config, self._stages, mixture.open_dataset, threads)
+        self._evaluator = Evaluator(
+            endpoint, monitor, state.get_config, self._stages, mixture.open_dataset, threads, mixture.get_location_key
+        )
         self._scorer = Scorer(state.get_config, self._stages, self._evaluator, scoring)
         endpoint.register(AuditAssignment, self._handle_task, COORDINATORS)
         endpoint.register(StoreCandidate, self._handle_candidate, COORDINATORS)

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import time
-from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -21,6 +20,7 @@ T = TypeVar("T")
 
 @dataclass
 class _DatasetState:
+    location_key: object
     executor: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(1, "dataset"))
     is_blocked: bool = False  # while a read is overdue, and for retry_delay_s after one without a result
     retry_delay_s: float = MIN_RETRY_DELAY_S
@@ -29,17 +29,24 @@ class _DatasetState:
 
 
 class BatchReader(Generic[T]):
-    def __init__(self, emit: Callable[..., None], on_unblocked: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        emit: Callable[..., None],
+        on_unblocked: Callable[[], None],
+        get_location_key: Callable[[int], object] = lambda dataset_index: None,
+    ) -> None:
         self._emit = emit
         self._on_unblocked = on_unblocked
-        self._datasets: defaultdict[int, _DatasetState] = defaultdict(_DatasetState)
+        self._get_location_key = get_location_key
+        self._datasets: dict[int, _DatasetState] = {}
 
     def is_blocked(self, dataset_index: int) -> bool:
-        return self._datasets[dataset_index].is_blocked
+        return self._get_dataset(dataset_index).is_blocked
 
     def get_errors(self) -> dict[int, str]:
         """Return the latest error of each dataset that is blocked or has failed recently."""
-        min_time, datasets = time.monotonic() - ERROR_RETENTION_S, self._datasets
+        min_time = time.monotonic() - ERROR_RETENTION_S
+        datasets = {index: self._get_dataset(index) for index in list(self._datasets)}
         errors = {index: dataset.error for index, dataset in datasets.items() if dataset.error_time > min_time}
         return {index: OVERDUE_ERROR for index, dataset in datasets.items() if dataset.is_blocked} | errors
 
@@ -48,8 +55,17 @@ class BatchReader(Generic[T]):
         results = await asyncio.gather(*(self._read_dataset(index, functions) for index, functions in reads.items()))
         return [batch for batches in results for batch in batches]
 
+    def _get_dataset(self, index: int) -> _DatasetState:
+        """A dataset that has moved gets a new thread, since a read at its former location may never return."""
+        dataset, location_key = self._datasets.get(index), self._get_location_key(index)
+        if dataset is None or dataset.location_key != location_key:
+            if dataset and dataset.is_blocked:
+                asyncio.get_running_loop().call_soon(self._on_unblocked)  # The caller may be deferring batches.
+            dataset = self._datasets[index] = _DatasetState(location_key)
+        return dataset
+
     async def _read_dataset(self, index: int, functions: Sequence[Callable[[], T]]) -> list[T]:
-        dataset, loop = self._datasets[index], asyncio.get_running_loop()
+        dataset, loop = self._get_dataset(index), asyncio.get_running_loop()
         if dataset.is_blocked:
             return []
         batches: list[T] = []

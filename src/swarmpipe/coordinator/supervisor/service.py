@@ -98,7 +98,9 @@ class SupervisorService:
             self._cutoff_time = time.monotonic() + saved.cutoff_delay_s - max(0.0, time.time() - saved.unix_time)
         self._pool = LeasePool(state.config.max_unsaved_updates * MAX_UPDATE_HOPS)
         self._pool_changes = Notifier()
-        self._reader = BatchReader[tuple[Ticket, bytes]](events.emit, self._restore_deferred_batches)
+        self._reader = BatchReader[tuple[Ticket, bytes]](
+            events.emit, self._restore_deferred_batches, mixture.get_location_key
+        )
         self._max_issued_ids: dict[int, int] = {}  # that the log lacks; see BatchesLeased
         self._incarnations = IncarnationRegistry(
             state, endpoint, lab.description.coordinators, lambda index: index in self.supervisors

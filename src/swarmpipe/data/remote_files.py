@@ -100,6 +100,8 @@ def list_remote_files(url: str) -> list[tuple[RemotePath, tuple[str, ...]]]:
 
 def _list_bucket(url: str) -> tuple[str, list[RemotePath]]:
     bucket, _, prefix = url.removeprefix("s3://").partition("/")
+    if prefix.startswith("/"):
+        raise UserError(f"input {url} has two consecutive slashes after its bucket; remove one")
     client = _open_bucket(root := f"s3://{bucket}")
     items = [item for item in client.list(prefix or None).collect() if item["path"] != prefix]
     directories = {str(parent) for item in items for parent in PurePosixPath(item["path"]).parents}

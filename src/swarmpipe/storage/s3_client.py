@@ -1,5 +1,6 @@
 """A client of an S3-compatible service, configured by environment variables alone."""
 
+import ipaddress
 import os
 import re
 from collections.abc import Mapping
@@ -39,6 +40,8 @@ def create_s3_client(
     if missing_names := [name for name in CREDENTIAL_VARIABLES if not environment.get(name)]:
         # Without explicit keys, obstore would ask the instance metadata service.
         raise UserError(f"{subject} needs the environment variable {' and '.join(missing_names)}")
+    if not re.fullmatch(r"[\w.-]+", bucket, re.ASCII):
+        raise UserError(f"{subject} has {bucket=}; expected letters, digits, '.', '_' and '-'")
     _check_variables(subject, environment)
     config: Any = {key: environment.get(name) for key, name in CONFIG_VARIABLES.items()}
     config["disable_bulk_delete"] = True  # Some services lack DeleteObjects, and each deletion here has one key.
@@ -64,8 +67,19 @@ def _check_variables(subject: str, environment: Mapping[str, str]) -> None:
     if not re.fullmatch(r"[\w.:-]*", environment.get("AWS_REGION", ""), re.ASCII):
         raise UserError(f"{subject} needs an AWS_REGION such as us-east-1, without spaces or quotes")
     endpoint = environment.get("AWS_ENDPOINT_URL")
-    if endpoint and not ((match := ENDPOINT_PATTERN.fullmatch(endpoint)) and int(match[1] or 0) < 1 << 16):
+    if endpoint and not _is_valid_endpoint(endpoint):
         raise UserError(f"{subject} needs an AWS_ENDPOINT_URL of the form https://HOST[:PORT] or http://HOST[:PORT]")
+
+
+def _is_valid_endpoint(url: str) -> bool:
+    if not (match := ENDPOINT_PATTERN.fullmatch(url)) or int(match[1] or 0) >= 1 << 16:
+        return False
+    try:
+        if (host := urlsplit(url).hostname or "").rpartition(".")[2].isdecimal():
+            ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
 
 
 def describe_s3_error(error: Exception, environment: Mapping[str, str] = os.environ) -> str:

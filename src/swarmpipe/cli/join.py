@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import functools
 import json
+import math
 import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -170,6 +171,9 @@ def read_invite(text: str) -> "Invite":
 def read_limits(arguments: argparse.Namespace) -> "Limits":
     from swarmpipe.volunteer.limits import DailyHours, Limits
 
+    for name in ("max_memory_gb", "max_disk_gb", "monthly_traffic_gb"):
+        if math.isinf(1e9 * ((value := getattr(arguments, name)) or 0)):
+            raise UserError(f"--{name.replace('_', '-')} {value:g} is too large; `none` removes a cap")
     return Limits(
         memory_bytes=arguments.max_memory_gb and 1e9 * arguments.max_memory_gb,
         disk_bytes=arguments.max_disk_gb and 1e9 * arguments.max_disk_gb,

@@ -233,9 +233,10 @@ def run_install(arguments: argparse.Namespace) -> None:
 
 
 def run_uninstall(arguments: argparse.Namespace) -> None:
-    from swarmpipe.volunteer.autostart import create_service
+    from swarmpipe.volunteer.autostart import create_service, uninstall_former_service
     from swarmpipe.volunteer.state_files import VolunteerFiles
 
+    uninstall_former_service(arguments.directory)
     create_service(arguments.directory).uninstall()
     VolunteerFiles(arguments.directory).autostart.unlink(missing_ok=True)
     print("The worker no longer starts at login.")

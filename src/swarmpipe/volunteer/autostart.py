@@ -13,7 +13,7 @@ from pathlib import Path
 
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
-from swarmpipe.volunteer.state_files import read_optional_text
+from swarmpipe.volunteer.state_files import VolunteerFiles, read_optional_text, read_options
 
 RESTART_DELAY_S = 300
 LAUNCHD_EXIT_TIMEOUT_S = 3600  # from SIGTERM to SIGKILL; a drain of 20b takes up to 6 steps of several minutes
@@ -155,6 +155,25 @@ def create_service(directory: Path) -> Service:
     if sys.platform == "win32":
         return WindowsService(directory)
     return LaunchdService(directory) if sys.platform == "darwin" else SystemdService(directory)
+
+
+def record_service(directory: Path) -> None:
+    """A service's name follows from its directory, so only this record finds it after a move."""
+    service = create_service(directory)
+    record = {"name": service.name, "directory": str(service.directory)}
+    write_durably(VolunteerFiles(directory).service, [json.dumps(record).encode()])
+
+
+def uninstall_former_service(directory: Path) -> None:
+    """Remove the service of the path from which directory has moved, unless another installation has that path."""
+    files = VolunteerFiles(directory)
+    with contextlib.suppress(UserError, KeyError):  # The record is damaged or absent.
+        record = read_options(files.service)
+        service = create_service(Path(record["directory"]))
+        is_replaced = service.directory != directory.resolve() and VolunteerFiles(service.directory).autostart.exists()
+        if record["name"] != create_service(directory).name and not is_replaced:
+            service.name = record["name"]
+            service.uninstall()
 
 
 def _write_registration(path: Path, content: bytes) -> None:

@@ -30,7 +30,7 @@ from swarmpipe.protocol.releases import (
 )
 from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import create_directory, delete_directory, sync_directory, sync_file, write_durably
-from swarmpipe.volunteer.autostart import create_service
+from swarmpipe.volunteer.autostart import create_service, record_service, uninstall_former_service
 from swarmpipe.volunteer.release_fetcher import ReleaseFetcher
 from swarmpipe.volunteer.state_files import VolunteerFiles, read_optional_text
 
@@ -92,6 +92,8 @@ def install_service(worker_directory: Path) -> str:
     builds_path = VolunteerFiles(worker_directory).program / "builds"
     if (prefix := builds_path / get_own_build().version).is_dir():
         write_durably(prefix / INSTALLED_FILE_NAME, [])
+    uninstall_former_service(worker_directory)
+    record_service(worker_directory)
     location = create_service(worker_directory).install()
     for path in builds_path.glob(f"*/{INSTALLED_FILE_NAME}"):
         if path.parent != prefix:

@@ -55,6 +55,7 @@ class VolunteerFiles:
         self.update_traffic = self.directory / "update_traffic.json"  # The launcher writes it.
         self.settings = self.directory / "settings.json"  # the options of the latest `join`, without its invite
         self.autostart = self.directory / "autostart.json"  # the options and invite of `volunteer install`
+        self.service = self.directory / "service.json"  # the name and directory of the registered login service
         self.error_log = self.directory / "errors.log"  # of `volunteer run`
         self._lock: BinaryIO | None = None
 

@@ -6,7 +6,7 @@ $version, $url, $digests = @VERSION@, @URL@, @DIGESTS@
 
 $words = @($args | ForEach-Object { "$_" })
 if (-not $words -and -not $env:SWARMPIPE_INVITE) { throw 'give your invite as the first argument' }
-if ($words -like '--directory*') { throw 'set $env:SWARMPIPE_DIRECTORY instead of --directory' }
+if ($words -like '--di*') { throw 'set $env:SWARMPIPE_DIRECTORY instead of --directory' }
 $answer = if ($words -contains '--auto-update') { 'yes' } elseif ($words -contains '--no-auto-update') { 'no' } else { '' }
 while ($answer -notin 'y', 'yes', 'n', 'no') {
     Write-Host "The run's operator signs new releases, which this machine can install and run by itself."

@@ -78,6 +78,7 @@ main() {
         case $word in
             --directory=*) directory=${word#*=} ;;
             --directory) ;;
+            --di*) exit_with_error "write --directory in full, instead of $word" ;;
             -h | --help) exit_with_error "usage: sh install.sh INVITE [--auto-update | --no-auto-update] [--foreground] [the options of swarmpipe join]" ;;
             --auto-update) updates=yes ;;
             --no-auto-update) updates=no ;;
@@ -86,6 +87,10 @@ main() {
         esac
         previous=$word
     done
+    [ "$previous" != --directory ] && [ -n "$directory" ] || exit_with_error "--directory needs a path"
+    case $directory in
+        \~ | \~/*) directory=$HOME${directory#?} ;; # A shell does not expand --directory=~/PATH.
+    esac
     [ -n "$updates" ] || ask_for_consent
 
     is_new_directory=$([ -e "$directory" ] || echo yes)

@@ -85,12 +85,12 @@ class Benchmark:
         self.run.start_command(name, "join", invite, *options, f"--max-memory-gb={cap_gb:.2f}", prepare=prepare)
 
     def wait_for_status(self, is_expected):
-        def check_status(status):
+        def get_expected_status():
             for name, process in self.run.processes.items():
                 assert name == "cheater" or process.poll() is None, f"{name}: {self.run.read_log(name)[-1200:]}"
-            return is_expected(status)
+            return (status := self.run.get_status()) and is_expected(status) and status
 
-        return self.run.wait_for_status(check_status)
+        return self.run.wait_until(get_expected_status)
 
     def wait_for_step(self):
         step = self.wait_for_status(bool)["step"]

@@ -98,3 +98,13 @@ def test_two_processes_that_share_an_archive_lose_no_row_of_the_index(tmp_path):
     save_step_and_snapshot()
     replay = Replay(log.archive)
     assert [save.step for save in replay.index.list_saves()] == [0, 1, 2] and replay.state == log.state
+
+
+def test_rows_that_a_snapshot_has_encoded_keep_their_declared_type(log):
+    log.append_entry(entries.AppealAnswered(101, "replace it"))
+    log.append_entry(entries.AppealFiled(Appeal(101, "it is replaced", 0.0, 2, "")))
+    replay = Replay(log.archive)
+    for _ in range(2):  # The second one releases the unchanged values.
+        replay.save_snapshot()
+    assert [appeal.answer for appeal in replay.state.earlier_appeals[101]] == ["replace it"]
+    assert replay.state == log.state

@@ -1,10 +1,9 @@
 """Snapshots of a run's state. Each rewrites the bounded part of the state, and only the changed rows of its tables."""
 
 import functools
-import itertools
 import zlib
 from collections.abc import Iterable, Iterator
-from typing import Any, get_args
+from typing import Any, get_args, get_origin
 
 import msgspec
 
@@ -24,12 +23,13 @@ class SnapshotCodec:
     def encode_state(self, state: RunState) -> tuple[bytes, list[TableRow]]:
         """Return the state without its tables, and their rows that changed since the previous snapshot."""
         rows: list[TableRow] = []
-        table_indices = itertools.count()
+        table_types = enumerate(_iterate_value_types(RunState))
 
         def encode_value(value: Table[Any, Any] | RunConfig) -> object:
             if isinstance(value, RunConfig):
                 return value.get_values()
-            index, changes = next(table_indices), value.flush_rows()
+            index, value_type = next(table_types)
+            changes = value.flush_rows(value_type)
             rows.extend((index, key, row) for key, _, row in changes)
             removed = _sum_checksums((key, previous_row) for key, previous_row, _ in changes if previous_row)
             added = _sum_checksums((key, row) for key, _, row in changes if row)
@@ -75,6 +75,14 @@ def _iterate_field_names(value_type: Any) -> Iterator[str]:
     for name in getattr(value_type, "__struct_fields__", ()):
         yield name
         yield from _iterate_field_names(value_type.__annotations__.get(name))
+
+
+def _iterate_value_types(field_type: Any) -> Iterator[Any]:
+    """Yield the declared value type of each table, in the order of the fields."""
+    if get_origin(field_type) is Table:
+        yield get_args(field_type)[1]
+    for name in getattr(field_type, "__struct_fields__", ()):
+        yield from _iterate_value_types(field_type.__annotations__.get(name))
 
 
 def _sum_checksums(rows: Iterable[tuple[object, bytes]]) -> int:

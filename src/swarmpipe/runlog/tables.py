@@ -34,7 +34,6 @@ class Table(MutableMapping[K, V]):
             return self[key] if key in self._rows else default
 
     def __setitem__(self, key: K, value: V) -> None:
-        self._value_type = type(value)
         self._values[key] = value
         self._rows.setdefault(key, b"")
 
@@ -61,8 +60,12 @@ class Table(MutableMapping[K, V]):
         """Return a value without keeping it decoded. The caller must not mutate it."""
         return self._values[key] if key in self._values else decode(self._rows[key], self._value_type)
 
-    def flush_rows(self) -> list[tuple[K, bytes, bytes]]:
-        """Return (key, previous row, row) of each change since the last call, where b"" stands for no row."""
+    def flush_rows(self, value_type: Any) -> list[tuple[K, bytes, bytes]]:
+        """Return (key, previous row, row) of each change since the last call, where b"" stands for no row.
+
+        value_type is the declared V. The class of a value would not tell the type of a list's items.
+        """
+        self._value_type = value_type
         changes, self._deleted_rows = self._deleted_rows, []
         for key, value in list(self._values.items()):
             if (row := encode(value)) == self._rows[key]:

@@ -217,3 +217,42 @@ def test_announced_entry_is_ignored_unless_it_follows_the_position_of_the_copy(t
         assert replica.entry_count == replica.archive.count_entries() == 1
 
     asyncio.run(run_case())
+
+
+@pytest.mark.parametrize("has_gap", [False, True])
+def test_entries_that_are_announced_during_a_transaction_share_the_next_one(tmp_path, has_gap):
+    source = create_log(tmp_path / "source")
+    encoded_entries = source.archive.read_entries(0, entry_count := source.archive.count_entries())
+    indices = [index for index in range(entry_count) if not (has_gap and index == entry_count - 2)]
+
+    async def run_case():
+        await store_log(source.archive, store := MemoryStore())
+        replica = LogReplica(archive := Archive(tmp_path / "copy.sqlite"), store)
+        with mock.patch.object(archive, "append_entries", wraps=archive.append_entries) as append_entries:
+            additions = [replica.add_entry(source.archive.read_position(i), encoded_entries[i]) for i in indices]
+            assert await asyncio.gather(*additions) == [True] * (len(indices) - 1) + [not has_gap]
+        assert [len(call.args[1]) for call in append_entries.call_args_list] == [1, entry_count - 1 - 2 * has_gap]
+        assert replica.state == load_state(archive) and (replica.state == source.state) != has_gap
+
+    asyncio.run(run_case())
+
+
+def test_announcement_whose_entry_is_applied_waits_for_no_further_transaction(tmp_path):
+    """Otherwise the queue of the replica's lock grows without bound, and the reads of the log starve behind it."""
+    source = create_log(tmp_path / "source")
+    encoded_entries, finished_counts = source.archive.read_entries(0, 4), []
+
+    async def run_case():
+        await store_log(source.archive, store := MemoryStore())
+        replica = LogReplica(Archive(tmp_path / "copy.sqlite"), store)
+
+        async def add_entry(index):
+            await replica.add_entry(source.archive.read_position(index), encoded_entries[index])
+            finished_counts.append(replica.entry_count)
+
+        first, *others = [asyncio.create_task(add_entry(index)) for index in range(3)]
+        await first
+        await asyncio.gather(*others, add_entry(3))
+
+    asyncio.run(run_case())
+    assert finished_counts == [1, 3, 3, 4]

@@ -273,6 +273,7 @@ class LogReplica:
         self.listeners: list[Listener] = []
         self._store = store
         self._lock = asyncio.Lock()
+        self._waiting_entries: dict[LogPosition, bytes] = {}  # of add_entry, by the position that each follows
         self._has_pending_history = asyncio.Event()
         if archive.has_pending_ranges():
             self._has_pending_history.set()
@@ -322,11 +323,22 @@ class LogReplica:
             self._announced[record.stage_index] = digest, data, record
 
     async def add_entry(self, position: LogPosition, data: bytes) -> bool:
-        """Add an entry that the store has after position. Return False if this copy lacks that position."""
-        async with self._lock:
-            if position == self.position:
-                await self._apply_entries([data])
-            return position.entry_count < self.entry_count
+        """Add an entry that the store has after position. Return False if this copy lacks that position.
+
+        The entries of all waiting calls share one transaction, since the leader may append faster than this disk syncs.
+        """
+        self._waiting_entries[position] = data
+        try:
+            async with self._lock:
+                if position == self.position:
+                    end, encoded_entries = position.add_entry(data), [data]
+                    while end in self._waiting_entries:
+                        encoded_entries.append(self._waiting_entries[end])
+                        end = end.add_entry(encoded_entries[-1])
+                    await self._apply_entries(encoded_entries)
+                return position.entry_count < self.entry_count
+        finally:
+            self._waiting_entries.pop(position, None)
 
     async def skip_to_stored_state(self, first_entries: Sequence[bytes]) -> None:
         """Advance an empty copy of the log that starts with first_entries. No listener gets the skipped entries."""

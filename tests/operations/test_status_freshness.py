@@ -13,7 +13,7 @@ from aiohttp.test_utils import RawTestServer
 from swarmpipe.dashboard.status import GetStatus
 from swarmpipe.dashboard.text import render_status
 from swarmpipe.operations import service, status_service
-from swarmpipe.runlog.entries import PauseChanged
+from swarmpipe.runlog.entries import PauseChanged, StepSaved
 from swarmpipe.runlog.reducers.entry import apply_entry
 from swarmpipe.runlog.replica import advance_state
 from tests.dashboard.synthetic_run import SyntheticRun
@@ -87,3 +87,30 @@ def test_only_a_failing_etcd_member_raises_an_alert(monkeypatch, behavior, has_a
             return [alert.kind for alert in alerts or source.status.create_status().alerts]
 
     assert asyncio.run(run()) == ["etcd"] * has_alert
+
+
+@pytest.mark.parametrize("is_step_saved", [False, True])
+def test_alerts_wait_after_a_further_loss_of_the_log_only_if_a_step_was_saved_since(monkeypatch, is_step_saved):
+    monkeypatch.setattr(status_service, "POLL_INTERVAL_S", 0.0)
+    monkeypatch.setattr(status_service, "time", clock := SimpleNamespace(monotonic=lambda: 0.0, time=lambda: 0.0))
+    monkeypatch.setattr(status_service, "create_status", lambda _, observations: observations)
+    coordinator = create_coordinator(state := advance_state(None, CREATED, []), None, {})
+    source = status_service.StatusService(coordinator)
+
+    async def poll_lab(now, log_error):
+        clock.monotonic, coordinator.log_error = lambda: now, log_error
+        for _ in range(20):
+            await asyncio.sleep(0)
+        return source.create_status().running_s
+
+    async def run():
+        task = asyncio.create_task(source.run())
+        await asyncio.sleep(0)
+        assert [await poll_lab(10.0, "slow"), await poll_lab(20.0, "slow"), await poll_lab(30.0, "")] == [0, 0, 10]
+        if is_step_saved:
+            state.last_saved = StepSaved(0, [], 0.0, 1.0, 1.0, 0.0)
+        await poll_lab(40.0, "slow")
+        assert await poll_lab(50.0, "") == (10 if is_step_saved else 30)
+        task.cancel()
+
+    asyncio.run(run())

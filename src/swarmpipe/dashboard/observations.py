@@ -37,5 +37,5 @@ class Observations:
     unlinked_indices: Sequence[int] = ()  # of the live coordinators that this one cannot reach directly
     unreachable_supervisors: Sequence[Contact] = ()  # that lost a stage because its workers could not reach them
     clock_error_s: float = 0.0  # this coordinator's clock minus the median of the lab's
-    running_s: float = float("inf")  # since this coordinator began to serve, or last lacked the log
+    running_s: float = float("inf")  # since this coordinator began to serve, or since its first outage after a save
     unpaused_s: float = float("inf")  # since the run was last stopped on purpose

@@ -87,9 +87,12 @@ class StatusService:
         return self.get_lab_settings()
 
     async def _poll_lab(self) -> None:
-        coordinator = self._coordinator
+        """Only the first loss of the log after a save delays the alerts, or repeated ones would hide a stall."""
+        coordinator, recovery_step, is_recovering = self._coordinator, -math.inf, False
         while True:
-            if coordinator.log_error:
+            if is_recovering and not coordinator.log_error:
+                recovery_step = coordinator.state.step
+            if is_recovering := bool(coordinator.log_error) and coordinator.state.step > recovery_step:
                 self._running_time = time.monotonic()
             if coordinator.state.stop_reason and not coordinator.state.rollback:
                 self._unpaused_time = time.monotonic()

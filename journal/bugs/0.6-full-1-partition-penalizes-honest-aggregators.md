@@ -24,6 +24,8 @@ A departed auditor is also [replaced by a peer](0.6-full-2-stage-waits-for-overl
 | Connected aggregators omitted | 0; 0 | 0; 0 | 1; 0 | 4; 0 |
 | The save, s | 39.9; 39.4 | 39.3; 40.2 | 41.3; 41.7 | 44.3; 40.4 |
 
+Real processes, with stages of 5 and 20 replicas and three partitions of 8 workers, had 6 penalties in the wide stage before and none afterwards (measured, one run each).
+The narrow stage had 2 and 4, all of workers that were cut off, since two absent replicas are no outage. In both runs, it once had to repeat a round with three replicas, which took 21 and 28 s instead of 10.
 The run of 4,008 workers was not repeated.
 
 **Cost.** An aggregator and an auditor that both stall delay a wide stage's save by one more median attempt. [An earlier projection](../spare-uplinks.md) put that at up to 5 s, in each save with such a straggler.

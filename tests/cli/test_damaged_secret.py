@@ -11,7 +11,7 @@ from tests.cli.deployment import Deployment
 
 
 @pytest.mark.swarm
-@pytest.mark.parametrize("name", ["coordinator-0", "supervisor-0"])
+@pytest.mark.parametrize("name", ["coordinator-0", "referee", "supervisor-0"])
 def test_process_starts_only_with_the_secret_of_the_log(tmp_path, dataset, name):
     with Deployment(tmp_path, dataset) as run:
         run.start_lab("coordinator-0", "referee")

@@ -139,6 +139,8 @@ class Referee:
         self._state = state = self._replica.state
         if state.dataset_digest != self._dataset.digest:
             raise UserError("the referee's dataset is not the one that the run was created with")
+        await self._changes.wait_until(lambda: self._follower.is_current)
+        self.lab.check_secret(state.backups.grant_keys)
         await self._join_referees()
         self._monitor = monitor = RefereeMonitor(endpoint, self.lab.description, state, self._handle_referee_change)
         cache_directory, cached_steps = settings.directory / CACHE_DIRECTORY_NAME, settings.retained_steps or 0
@@ -256,7 +258,6 @@ class Referee:
     async def _join_referees(self) -> None:
         """A referee that `admin add-referee` created, or that was removed, enters the log when it starts."""
         description, contact = self.lab.description, self.lab.get_own_contact()
-        await self._changes.wait_until(lambda: self._follower.is_current)
         if contact not in list_referees(description, self._state):
             if rejection := (await self._client.call(AddReferee(contact), OperateReply, math.inf)).rejection:
                 raise UserError(f"this referee cannot join the run: {rejection}")

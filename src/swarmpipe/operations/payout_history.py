@@ -62,6 +62,10 @@ class PayoutHistory:
             self._totals[digest] = create_totals(self._state, totals.number, totals.currency, totals.rows.values())
         return self._totals[digest]
 
+    def list_totals(self, currency: str) -> list[PaidTotals]:
+        """Return those of the files that have been read."""
+        return [totals for totals in self._totals.values() if totals.currency == currency]
+
     def check_coverage(self, paid: PaidTotals, own_data: bytes = b"") -> None:
         """Raise UserError if paid lacks the payout of a file, other than one with own_data."""
         try:

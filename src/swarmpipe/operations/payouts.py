@@ -76,7 +76,7 @@ def make_payout(
     paid = _merge_totals(statements, request, logged, given)
     history.check_coverage(paid)
     _cover_periods(statements, request, paid)
-    _convert_currency(statements, paid, currency)
+    _convert_currency(statements, history, paid, currency)
     rows = divide_budget(sum_earned_credit(state)[0], paid.rows, budget, minimum)
     terms = currency, decimal_count, budget, minimum, str(path)
     payout = Payout(paid.number + 1, state.entry_count, state.step, time.time(), *terms)
@@ -199,13 +199,13 @@ def _cover_periods(statements: Statements, request: PayoutRequest, paid: PaidTot
         _cover_credit(paid, +credits)
 
 
-def _convert_currency(statements: Statements, paid: PaidTotals, currency: str) -> None:
-    """Give paid the total amounts of currency."""
-    state = statements.state
+def _convert_currency(statements: Statements, history: PayoutHistory, paid: PaidTotals, currency: str) -> None:
+    """Give paid the total amounts of currency. After a restore, only a file may have its latest payout."""
     if paid.currency != currency:
-        logged = select_latest_payouts(state.ledger.payouts.items).get(currency)
-        rows = read_rows(statements.index.archive, logged) if logged else []
-        amounts = Counter({get_payee(state, row.account): row.total_amount for row in rows})
+        logged = select_latest_payouts(statements.state.ledger.payouts.items).get(currency)
+        candidates = [_read_totals(statements, logged) if logged else PaidTotals(), *history.list_totals(currency)]
+        latest = max(candidates, key=lambda totals: totals.number)
+        amounts = Counter({name: row.total_amount for name, row in latest.rows.items()})
         paid.rows = {name: PayoutRow(name, 0, 0, row.total_credit, amounts[name]) for name, row in paid.rows.items()}
 
 

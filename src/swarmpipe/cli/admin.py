@@ -238,8 +238,9 @@ def run_overturn(arguments: argparse.Namespace) -> None:
 
     entry = FlagOverturned(arguments.node_id, time.time())
     get_run_location(arguments).require_live().execute(lambda client: client.commit_entry(entry))
-    print(f"Node {arguments.node_id} is no longer flagged. Its voided credit is pending again, and it may rejoin.")
-    print("The disputed updates stay void, and are in `swarmpipe ledger unverified`.")
+    print(f"Node {arguments.node_id} is no longer flagged, and may rejoin.")
+    print("Its voided credit is pending again, or final if the run has finished.")
+    print("The credit of disputed updates stays void, and is in `swarmpipe ledger unverified`.")
 
 
 def run_new_key(arguments: argparse.Namespace) -> None:

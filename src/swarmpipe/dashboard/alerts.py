@@ -14,6 +14,7 @@ from swarmpipe.protocol.contact import Contact
 from swarmpipe.protocol.hosts import count_independent
 from swarmpipe.reports.step_times import MIN_OVERDUE_S
 from swarmpipe.runlog.state import RunState
+from swarmpipe.runlog.stored_log import REPLACED_CAUSE
 from swarmpipe.runtime.formatting import format_bytes, format_duration
 
 REFEREE_TIMEOUT_S = 10.0
@@ -28,6 +29,7 @@ QUORUM_ACTION = (
     "Start the stopped coordinators and their etcd members, or repair the network or the disk, until a majority runs. "
     "Another coordinator's dashboard may be current. Saved steps are safe, and training resumes by itself."
 )
+REPLACED_ACTION = "Stop its processes, and use the restored lab. If that restore has failed, repeat it."
 DIVERGENCE_ACTION = (
     "Choose a step with `swarmpipe admin steps RUN`, and run `swarmpipe admin rollback RUN --step N`. If that step "
     "had the same learning rate, lower it first. If the rise is expected, run `swarmpipe admin resume RUN`."
@@ -74,6 +76,8 @@ def list_alerts(
 ) -> list[Alert]:
     if not observations.is_live:
         return []
+    if REPLACED_CAUSE in observations.log_error:
+        return [Alert("quorum", "This lab saves nothing more", REPLACED_ACTION, detail=observations.log_error)]
     if observations.log_error:  # every other observation may be a result of this one
         summary = "This coordinator has lost the quorum, or is too slow to follow the log"
         return [Alert("quorum", summary, QUORUM_ACTION, detail=observations.log_error)]

@@ -32,7 +32,7 @@ from swarmpipe.operations.store_check import TrackedStore, Verification, verify_
 from swarmpipe.operations.store_copy import copy_log, copy_objects, list_later_verdict_keys, list_manifests
 from swarmpipe.operations.unlogged_dates import DATE_FILE_PATTERN
 from swarmpipe.operations.update import find_changes
-from swarmpipe.protocol.contact import Contact
+from swarmpipe.protocol.contact import PORTAL_ID, Contact
 from swarmpipe.protocol.encoding import decode_json, encode
 from swarmpipe.reports.statements import require_state
 from swarmpipe.runlog.decoding import decode_entry
@@ -106,7 +106,7 @@ class _Restore:
         self._loss_reason = ""  # why a lab may have acknowledged entries that the archive lacks
         self._fence_error = ""  # why the latest lab may go on saving
         self._fenced_names: list[str] = []  # of the stores that have taken the marker, and that a lab is proven to use
-        self._damage_text = self._loss_text = ""
+        self._damage_text = self._loss_text = self._processes_text = ""
         self._own_generations: set[int] = set()
 
     async def run(self) -> list[str]:
@@ -135,6 +135,8 @@ class _Restore:
         except BaseException:
             for own_generation in self._own_generations:
                 await self.abandon_generation(own_generation)
+            if self._search.lab_stores:
+                self._report("The old lab may be fenced already, and then saves nothing until a restore has succeeded.")
             raise
         self._confirmation.delete_record()
         return list(filter(None, self._describe_outcome()))
@@ -181,6 +183,8 @@ class _Restore:
                 "most of its coordinators on their own machines, and give that lab's directory as the source. Start "
                 "none on an old copy."
             )
+        if consequences and (names := [name for name, old in self._search.lab_stores.items() if old.doubt]):
+            consequences["loss"] += f" A restore ends for good any lab that uses {' or '.join(names)}."
         if consequences and self._fence_error and self._predecessor.authority:
             consequences["loss"] += " The new lab ends the old one for good once a worker has moved between them."
         entry_count = self._state.entry_count
@@ -311,7 +315,7 @@ class _Restore:
         if entry.is_complete and not self._is_in_place:  # It hides an entry that the fence left unacknowledged.
             with contextlib.suppress(*SOURCE_ERRORS):
                 await self._source.put_on_quorum(entry_key, data)
-        self._loss_text = self._describe_loss()
+        self._loss_text, self._processes_text = self._describe_loss(), self._describe_omitted_processes()
         apply_entry(state, entry)
 
     def _write_directories(self, generation: int) -> None:
@@ -355,12 +359,23 @@ class _Restore:
             )
         else:
             lines.append("The old lab is fenced, and saves nothing more. Stop its processes.")
-        return [*lines, self._describe_volunteers()]
+        return [*lines, self._processes_text, self._describe_volunteers()]
+
+    def _describe_omitted_processes(self) -> str:
+        """These have directories that `init` has not written. Call it before the state has RunRestored."""
+        state, has_portal = self._state, (self._directory / "portal").exists()
+        commands = ["`swarmpipe admin add-supervisor`"] * bool(state.supervisor_hosts)
+        commands += ["`swarmpipe admin add-referee`"] * bool(state.added_referees)
+        commands += ["`swarmpipe admin add-portal`"] * (PORTAL_ID in state.key_generations and not has_portal)
+        text = "The new lab refuses the keys of the old one's added processes. Once it runs, repeat "
+        return f"{text}{' and '.join(commands)}." if commands else ""
+
+    def _list_old_addresses(self) -> set[tuple[str, int]]:
+        description = self._source.description or self._given.description
+        return {(item.host, item.port) for item in description.coordinators} if description else set()
 
     def _keeps_address(self) -> bool:
-        description = self._source.description or self._given.description
-        contacts = description.coordinators if description else []
-        return any((item.host, item.port) in self._run_file.coordinators for item in contacts)
+        return not self._list_old_addresses().isdisjoint(self._run_file.coordinators)
 
     def _describe_volunteers(self) -> str:
         state = self._state
@@ -371,6 +386,11 @@ class _Restore:
         if not self._keeps_address():
             return "No coordinator has its old address, so volunteers need new invites. They keep their directories."
         exception = " Those whose invites are among the loss need new ones." * bool(self._loss_reason)
+        if state.backups.grant_keys[2:] and not self._list_old_addresses().issubset(self._run_file.coordinators):
+            exception += (
+                " An invite from before an earlier restore needs replacing with `swarmpipe invite create` if the new "
+                "lab has none of its addresses."
+            )
         return f"Invites and worker directories stay valid, and running workers rejoin by themselves.{exception}"
 
 

@@ -15,6 +15,7 @@ from swarmpipe.store.base import AbsentObjectError, Store, require_object
 GENERATION_PREFIX = "generations/"
 LOG_PREFIX = "log/"
 RECORD_PREFIX = "records/"
+REPLACED_CAUSE = "a restore has replaced this lab"  # in the message of FencedError, which other processes get as text
 DIRECTORY_ENTRY_COUNT = 1000  # One listing finds them, and no directory gets millions of files.
 _ENTRY_KEY_PATTERN = re.compile(rf"{LOG_PREFIX}\d{{7}}/\d{{10}}-\d+-[0-9a-f]{{8}}-[0-9a-f]{{64}}")
 _RECORD_KEY_PATTERN = re.compile(rf"{RECORD_PREFIX}[0-9a-f]{{2}}/([0-9a-f]{{64}})")
@@ -85,7 +86,7 @@ async def check_generation(store: Store, generation: int) -> None:
     if (stored := await read_generation(store)) is None:
         raise UnavailableError("the store has lost this run's objects; check its location, or restore a backup")
     if stored != generation:
-        cause = "a restore has replaced this lab" if stored > generation else "it belongs to another run"
+        cause = REPLACED_CAUSE if stored > generation else "it belongs to another run"
         raise FencedError(f"the store has generation={stored}, and this lab has {generation}: {cause}")
 
 

@@ -18,6 +18,8 @@ Each cell is one run of `python -m benchmarks.lab_cost.returns --host-count 6 --
 | **0.06 s** | All, in 79 s | 4,259 |
 | Both | All, in 78 s | 3,790 |
 
+A repetition with the fix admitted all in 74 s. With 24 supervisor hosts it took 55 s, where an earlier run had admitted 210 in 150 s.
+
 **Failed attempt.** The limit on registrations makes the expected failure pass, but gained nothing. It would also delay a failover with two frozen coordinators by 5 s, so it was not kept.
 
 **Cost.** A process whose own work takes long iterations reads less input in each. That was not measured with thousands of working nodes.

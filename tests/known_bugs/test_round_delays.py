@@ -3,25 +3,16 @@
 import pytest
 
 from swarmpipe.coordinator.supervisor.aggregators import MAX_FETCH_COUNT
-from swarmpipe.testbed.scenario import CheaterGroup, EmulationTable, Scenario, SwarmTable
-from swarmpipe.testbed.simulation.settings import SimulationSettings
+from swarmpipe.testbed.scenario import CheaterGroup
 from tests.coordinator.test_unavailable_states import HOLDER_ID, get_lineage, stage  # noqa: F401
 from tests.known_bugs.marks import mark_open, require_setup
-from tests.testbed.trust_cases import Case
+from tests.testbed.test_late_auditor import create_emulated_case
 
 
 @pytest.mark.known_bug
 @mark_open("K68: the peer and then the referee get the time of the replay's bytes on a slow uplink")
 def test_colluding_aggregator_and_auditor_double_no_save(tmp_path):
-    scenario = Scenario(
-        seed=1,
-        duration_s=1000,
-        run={"model": "tiny", "stage_count": 2, "microbatch_size": 1, "tile_rows": 16, "rebalance_after_s": 1e6},
-        emulation=EmulationTable(model="20b", hop_s=10.2, time_scale=50),
-        swarm=SwarmTable(replicas_per_stage=6),
-        cheaters=[CheaterGroup(strategy="late_partner_pass", stage=1, count=2)],
-    )
-    case = Case(SimulationSettings(scenario=scenario), tmp_path)
+    case = create_emulated_case(tmp_path, CheaterGroup(strategy="late_partner_pass", stage=1, count=2))
     with case.enter_environment():
         case.start_swarm()
         case.wait_for_steps(6)

@@ -7,16 +7,20 @@ from swarmpipe.testbed.simulation.settings import SimulationSettings
 from tests.testbed.trust_cases import Case
 
 
-def test_auditor_that_passes_each_tile_late_doubles_no_save_and_loses_its_duty(tmp_path):
+def create_emulated_case(directory, cheaters):
     scenario = Scenario(
         seed=1,
         duration_s=1000,
         run={"model": "tiny", "stage_count": 2, "microbatch_size": 1, "tile_rows": 16, "rebalance_after_s": 1e6},
         emulation=EmulationTable(model="20b", hop_s=10.2, time_scale=50),
         swarm=SwarmTable(replicas_per_stage=6),
-        cheaters=[CheaterGroup(strategy="late_pass", stage=1)],
+        cheaters=[cheaters],
     )
-    case = Case(SimulationSettings(scenario=scenario), tmp_path)
+    return Case(SimulationSettings(scenario=scenario), directory)
+
+
+def test_auditor_that_passes_each_tile_late_doubles_no_save_and_loses_its_duty(tmp_path):
+    case = create_emulated_case(tmp_path, CheaterGroup(strategy="late_pass", stage=1))
     with case.enter_environment():
         case.start_swarm()
         while not case.list_events("offense_recorded") and case.oracle.step < 8:

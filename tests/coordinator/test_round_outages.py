@@ -10,6 +10,7 @@ from swarmpipe.coordinator.audit.tile_replays import TileReplays
 from swarmpipe.protocol.audit_messages import AuditAssignment, AuditReport, Verdict
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.protocol.session_messages import Heartbeat, PipelineReport, TilesMissing, TilesProven
+from swarmpipe.protocol.work import AggregateStatement
 from tests.coordinator.scripted_stage import ScriptedMember, ScriptedStage
 from tests.coordinator.test_tile_replays import SUBJECT_ID, intercept_assignments, lengthen_rounds, list_aggregator_ids
 
@@ -166,3 +167,17 @@ def test_almost_half_of_the_aggregators_cannot_make_the_replays_wait_for_their_t
         stage.members[node_id].get_replay_outcome = lambda verifier_id: None
     stage.save_steps()
     assert list_aggregator_ids(stage.prepare_record(timeout_s=4.0)) == {0, *range(104, 109)}
+
+
+@pytest.mark.parametrize(("absent_ids", "expected"), [(ABSENT_IDS, set()), ([112], {(112, "aggregating")})])
+def test_aggregator_that_leaves_before_its_exact_sum_is_suspended_unless_many_do(
+    stage, monkeypatch, absent_ids, expected
+):
+    monkeypatch.setattr("swarmpipe.coordinator.supervisor.round_plan.prefers_sketches", lambda *_: True)
+    monkeypatch.setattr(
+        "swarmpipe.audit.sampling.Sampler.sample_exact_tile",
+        lambda _, items: items[0].read(AggregateStatement).tile_index if items[0].signer_id == 112 else None,
+    )
+    stage.members[112].handle_seed = lambda _: partition_members(stage, absent_ids)
+    assert 112 not in list_aggregator_ids(stage.save_steps()[0])
+    assert stage.list_offenses() == expected

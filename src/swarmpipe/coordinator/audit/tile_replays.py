@@ -196,6 +196,7 @@ class TileReplays:
         self.auditors = auditors
         self.auditor_ids: dict[int, int] = {}  # By tile index, this replica has passed the tile.
         self.unserved_ids: set[int] = set()  # the aggregators whose omitted tiles no replay has failed
+        self.unopened_ids: set[int] = set()  # those of them that did not prove a sampled sum exactly
         self.proofs: dict[Signed, Signed] = {}  # by statement
         self.pass_durations: list[float] = []  # of the peers' attempts, in seconds
         self._proof_durations: list[float] = []
@@ -371,8 +372,8 @@ class TileReplays:
         """Continue an unfinished replay as a logged check, or a forger could withdraw from each honest auditor."""
         replays = [replay for replay in self._replays[aggregator_id] if replay.statements]
         if challenge := self._challenges.get(aggregator_id):  # It knows no auditor, and may have synced no evidence.
-            if challenge.exact_index is not None:  # Otherwise a forger could leave the round whenever it is sampled.
-                self.offenses.suspend_node("aggregating", aggregator_id, "it did not prove an exact sum")
+            if challenge.exact_index is not None:
+                self.unopened_ids.add(aggregator_id)
             self._omitted_ids.add(aggregator_id)
             self.unserved_ids.add(aggregator_id)
         elif replays and aggregator_id not in self._omitted_ids:

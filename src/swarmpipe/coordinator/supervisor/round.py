@@ -472,11 +472,13 @@ class Round:
             fetching_ids = {item.owner.node_id for item in self.assignments if item.source_ids}
             fetching_ids -= set(map(self._get_owner_id, self._reported)) | self.replays.unserved_ids
             has_outage = self._has_outage()
-            for node_id in sorted(self._failed_ids):
+            for node_id in sorted(self._failed_ids | self.replays.unopened_ids):
                 is_cut_off = self._missing_masks.get(node_id, ~0) & _create_mask(self.statements or self._reported)
                 if is_cut_off and (member := self.replicas.get(node_id)):
                     member.is_cut_off = True
-                if is_cut_off or has_outage or node_id in fetching_ids:
+                if node_id in self.replays.unopened_ids and not has_outage:  # A forger can leave, or feign a cut.
+                    self._offenses.suspend_node("aggregating", node_id, "it did not prove an exact sum")
+                elif is_cut_off or has_outage or node_id in fetching_ids:
                     self._offenses.record_outcome("aggregating", node_id, has_failed=True)
                 else:
                     self._offenses.suspend_node("aggregating", node_id, "its tiles were late, empty or missing")

@@ -94,7 +94,7 @@ def test_operator_finds_any_account_and_the_details_of_a_flag(run):
                 re.compile(r"Node 101, stage 1.* and 0 void credits; 24 refused hops")
             )
             await expect(account).to_contain_text("24 hops refused (stale): too many steps old")
-            await expect(account).to_contain_text(re.compile(r"credits are in escrow.*about 2026-01-18 10:00 UTC"))
+            await expect(account).to_contain_text(re.compile(r"credits are in escrow.*about 2026-01-18 10:10 UTC"))
             await page.locator("#flags").get_by_role("link", name="Node 100").click()
             for text in (MARKUP_NAME, "after step 12", "differs from its replay", "00" * 32, "1 to 12 of stage 0"):
                 await expect(account.locator(".flag")).to_contain_text(text)

@@ -70,3 +70,37 @@ def test_flag_voids_the_detached_credit():
     wait_for_detachment(harness)
     apply_entry(harness.stage.state, entries.NodesFlagged([entries.Flag(SUBJECT_ID, "forward", b"")]))
     assert harness.get_credit().void and not harness.get_credit().pending
+
+
+@pytest.mark.parametrize("delay_steps", range(1, 9))
+def test_update_of_a_paused_node_is_not_paid_without_its_check(delay_steps):
+    """A partner can send microbatches to a paused node. The subject answers no check of the resulting update."""
+    report_loss(harness := hold_credit())
+    harness.save_step(delay_steps)
+    harness.submit()
+    wait_for_detachment(harness)
+    apply_entry(harness.stage.state, entries.RunFinished())
+    assert harness.get_credit().final == 0
+
+
+def test_update_is_not_sampled_by_a_stake_that_is_being_detached():
+    report_loss(harness := hold_credit())
+    harness.save_step(harness.stage.config.revertible_step_count + 1)
+    assert harness.stage.state.ledger.get_balance(SUBJECT_ID).stake and harness.submit().refusal
+    harness.record_outcomes()
+    assert not harness.stage.state.ledger.get_balance(SUBJECT_ID).stake and not harness.submit().refusal
+
+
+@pytest.mark.parametrize("end_pause", [report_loss, Harness.forfeit_checks])
+def test_node_whose_verdict_lacks_its_evidence_stays_paused(end_pause):
+    harness = Harness(node_count=3, audit_rate=1.0)
+    harness.submit()
+    harness.save_step()
+    harness.report("failed")
+    apply_entry(harness.stage.state, entries.VerdictsFound([entries.Flag(SUBJECT_ID, "forward", b"")]))
+    harness.audits.on_referee_started()
+    harness.advance(60.0)
+    harness.report("withheld")
+    end_pause(harness)
+    wait_for_detachment(harness)
+    assert harness.audits.excluded_ids == {SUBJECT_ID}

@@ -105,6 +105,12 @@ class LoggedCheck(Check):
         return is_current and not self.is_detached
 
     @property
+    def awaits_detachment(self) -> bool:
+        """True from the subject's EvidenceLost until the log has the detachment."""
+        is_reported = self.loss_step is not None or self.is_detached
+        return is_reported and not read_progress(self._log.find_logged(self)).is_detached
+
+    @property
     def pauses_subject(self) -> bool:
         return super().pauses_subject and self.is_answerable
 
@@ -170,7 +176,8 @@ class LoggedCheck(Check):
         if event == "unanswered" and verifier_id:
             # A forfeit would prevent the flag that an accuser's copy can still cause.
             has_copy = self.list_accusers() and stage.state.step <= self.accused_step + ACCUSATION_STEPS
-            self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable and not has_copy
+            has_verdict = stage.state.ledger.get_balance(self.node_id).has_unflagged_verdict  # It stays paused.
+            self.is_unserved = verdict.outcome != "unanswered" and self.is_answerable and not (has_copy or has_verdict)
             self.is_lost = verdict.outcome != "unanswered" and not self.is_answerable
             self._log.changed_ids.add(self.node_id)
         if is_closed:

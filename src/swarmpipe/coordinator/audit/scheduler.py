@@ -176,6 +176,10 @@ class AuditScheduler:
         has_tasks = self._log.list_retained_checks(node_id) or self._screens.list_screens(node_id)
         return bool(has_tasks) or self._awaits_former_stage(node_id)
 
+    def awaits_detachment(self, node_id: int) -> bool:
+        """The check of an update that is admitted now would be detached too, and not hold that update's credit."""
+        return any(check.awaits_detachment for check in self._log.list_checks(node_id))
+
     def on_referee_started(self, running_ids: Collection[bytes] = ()) -> None:
         """running_ids are the tasks that other referees still have."""
         self._table.retry_referee_tasks(running_ids)

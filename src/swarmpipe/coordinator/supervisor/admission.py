@@ -57,6 +57,8 @@ class AdmissionControl:
         refusal = find_refusal(state, stage.stage_index, update, set())
         if refusal not in (None, "unleased_batch"):  # A fresh grant proves a lease that this log may still lack.
             update.refusal = refusal
+        elif self._audits.awaits_detachment(node_id):
+            update.refusal = "stale"
         elif not self._grants.consume_grants(update, grants):
             update.refusal = "duplicate_batch"
         else:

@@ -11,7 +11,7 @@ from blake3 import blake3
 DIGEST_SIZE, LEAF_BYTES = 32, 16384
 PREFIX_SIZE = 4  # Summaries name a digest by its first bytes.
 BLOB_HEADER = struct.Struct("<8sII")
-OPENED_TAG, CLOSED_TAG = 0, 2
+OPENED_TAG, PROGRESS_TAG, CLOSED_TAG = 0, 1, 2
 FLAG_CHECK_INDEX = 6
 
 StageRecord = namedtuple("StageRecord", "stage step round_id update_root root holders work dependencies tiles audits")

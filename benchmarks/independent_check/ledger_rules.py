@@ -14,11 +14,11 @@ class LedgerRules:
         self.require, self.counts = findings.require, findings.counts
         self.is_finished = "RunFinished" in log.entry_types
         self.checks = defaultdict(list)  # by node id and sequence
-        self.hold_indices = {}  # by node id: the entry that opened its first check without a result
+        self.open_checks = defaultdict(list)  # by node id
         for check in log.checks.values():
             self.checks[check.node_id, check.sequence].append(check)
             if check.outcome == "open" and check.node_id not in log.overturned_ids and log.is_log_complete:
-                self.hold_indices.setdefault(check.node_id, check.entry_index)
+                self.open_checks[check.node_id].append(check)
         self.hop_counts = Counter()  # by update and state
         self.credits = defaultdict(Counter)  # by strategy, or None for honest nodes
 
@@ -60,11 +60,12 @@ class LedgerRules:
 
     def check_update(self, update, state):
         log, node_id = self.log, update.node_id
+        holds = [check for check in self.open_checks.get(node_id, ()) if update.entry_index < check.detached_index]
         if state == "final":
             checks = self.checks.get((node_id, update.sequence), ())
             is_passed = all(check.outcome == "passed" for check in checks) and (checks or not update.is_sampled)
             self.require(is_passed, "promise 4: credit is final without its audit", update)
-            is_held = update.entry_index >= self.hold_indices.get(node_id, update.entry_index + 1)
+            is_held = any(check.entry_index <= update.entry_index for check in holds)
             self.require(not is_held, "rule 6: credit is final behind a check that never passed", update)
             is_detected = node_id in log.flags and log.flags[node_id][4] == update.sequence
             self.require(not is_detected, "promise 4: a detected forgery has final credit", update)
@@ -72,7 +73,7 @@ class LedgerRules:
             self.require(not is_late, "promise 4: the last step of a flagged node has final credit", update)
         elif state == "pending":
             self.require(node_id not in log.flagged_ids, "promise 4: a flagged node has pending credit", update)
-            has_check = node_id in self.hold_indices or not log.is_log_complete
+            has_check = holds or not log.is_log_complete
             self.require(has_check or not self.is_finished, "rule 6: credit is pending without a check", update)
         elif state == "void":
             is_excused = node_id in log.forfeited_ids or not self.observations.is_honest(node_id)

@@ -11,6 +11,7 @@ from benchmarks.independent_check.formats import (
     CLOSED_TAG,
     FLAG_CHECK_INDEX,
     OPENED_TAG,
+    PROGRESS_TAG,
     Audits,
     StageRecord,
     Tile,
@@ -47,6 +48,8 @@ class Check:
     entry_index: int
     outcome: str = "open"
     auditor_ids: tuple = ()
+    detached_index: float = math.inf  # The check holds only the credit from before this entry.
+    closed_index: float = math.inf
 
 
 class LogRules:
@@ -66,6 +69,7 @@ class LogRules:
         self.last_imported_step = -1
         self.audit_rates, self.holding_steps, self.import_count, self.finish_index = [], 0, 0, math.inf
         self.holding_s, self.save_time, self.training_times = math.inf, None, {}  # training_times is by step
+        self.detachments = defaultdict(list)  # by node id: the checks of each one, oldest first
 
     def check_entries(self, entries):
         for self.entry_index, entry in enumerate(map(decode, entries)):
@@ -78,6 +82,8 @@ class LogRules:
                 self.max_staleness, self.stage_count = entry["config"]["max_staleness"], entry["config"]["stage_count"]
                 self.audit_rates, self.holding_steps = [entry["config"]["audit_rate"]], entry["config"]["holding_steps"]
                 self.holding_s = entry["config"].get("holding_s") or math.inf
+                if self.holding_s < math.inf and not entry["config"].get("has_holding_step_limit", True):
+                    self.holding_steps = math.inf
             case "CreditImported":
                 self.add_imported_credit(entry)
             case "ImportFinished":
@@ -118,7 +124,7 @@ class LogRules:
 
     def is_holding(self, work_step, step):
         """Return whether the holding period of work_step certainly includes step."""
-        if work_step >= step or (self.holding_s == math.inf and work_step <= step - self.holding_steps + 1):
+        if not step - self.holding_steps + 1 < work_step < step:
             return False
         return self.training_times[step - 1] - self.training_times[work_step] < self.holding_s
 
@@ -143,12 +149,19 @@ class LogRules:
             self.flags[node_id], self.flag_steps[node_id] = flag, self.step
             self.flagged_ids.add(node_id)
             self.convicted_ids.discard(node_id)
+            for check in self.list_open_checks(node_id):
+                check.closed_index = self.entry_index
+
+    def list_open_checks(self, node_id):
+        return [check for check in self.checks.values() if check.node_id == node_id and check.closed_index == math.inf]
 
     def add_audits(self, values):
         audits = create_tuple(Audits, values)
         for tag, *fields in audits.checks:  # No other kind of event holds or pays credit.
             if tag == OPENED_TAG:
                 self.checks.setdefault(fields[0], Check(fields[1], fields[3], self.entry_index))
+            elif tag == PROGRESS_TAG:
+                self.add_progress(*fields)
             elif tag == CLOSED_TAG:
                 self.close_check(*fields)
         for node_id, kind, _, _, until_step, *_ in audits.penalties:
@@ -157,13 +170,27 @@ class LogRules:
                 self.counts[f"penalties of honest nodes: {kind}"] += 1
                 self.require(kind != "proven", "rule 1: an honest node has a proven offense", node_id)
 
+    def add_progress(self, check_id, node_id, _, is_held=False, is_disputed=False, is_detached=False, *__):
+        """A node that lacks its evidence starts again with an empty escrow, so all its open checks are detached."""
+        check = self.checks.get(check_id)
+        if not (is_detached and check and check.closed_index == check.detached_index == math.inf):
+            return
+        self.require(is_held or is_disputed, "rule 6: a check is detached before it is held", node_id)
+        is_allowed = self.observations.was_wiped(node_id) or not self.observations.is_honest(node_id)
+        self.require(is_allowed, "rule 1: a check of an intact honest worker is detached", node_id)
+        checks = [other for other in self.list_open_checks(node_id) if other.detached_index == math.inf]
+        self.detachments[node_id].append(checks)
+        for other in checks:
+            other.detached_index = self.entry_index
+        self.counts["detached checks"] += len(checks)
+
     def close_check(self, check_id, node_id, outcome, auditor_ids, amount, _, forfeit, *__):
         """After a flag that names its check, a pass still pays its auditors and releases nothing."""
         check, is_passed = self.checks.get(check_id), outcome == "passed"
         if not check or check.outcome != "open" or check_id in self.paid_check_ids:
             return
         if node_id not in self.flagged_ids:
-            check.outcome, check.auditor_ids = outcome, auditor_ids
+            check.outcome, check.auditor_ids, check.closed_index = outcome, auditor_ids, self.entry_index
             self.require(is_passed or forfeit, "rule 6: a forfeit has no signature", node_id)
             is_allowed = is_passed or self.observations.may_forfeit(node_id) or not self.observations.is_honest(node_id)
             self.require(is_allowed, "rule 1: a forfeit lacks consent", node_id)

@@ -90,6 +90,9 @@ class Observations:
     def is_honest(self, node_id):
         return bool(self.get_plan(node_id)) and not self.get_strategy(node_id)
 
+    def was_wiped(self, node_id):
+        return self.names.get(node_id) in self.wipe_times
+
     def may_forfeit(self, node_id):
         """Return whether the node ran with `--forfeit-audits`, after its owner restored an old directory."""
         names = {event["name"] for event in self.list_events("forfeit_allowed")}

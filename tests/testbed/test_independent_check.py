@@ -7,7 +7,8 @@ import msgspec
 import pytest
 
 from benchmarks.independent_check.incentive_rules import IncentiveRules
-from benchmarks.independent_check.log_rules import LogRules
+from benchmarks.independent_check.ledger_rules import LedgerRules
+from benchmarks.independent_check.log_rules import LogRules, Update
 from benchmarks.independent_check.observations import Findings
 from benchmarks.independent_check.seeds import judge_seed
 from swarmpipe.protocol.encoding import encode
@@ -54,3 +55,42 @@ def test_independent_checker_ends_the_holding_period_after_holding_s(interval_s,
     ]
     IncentiveRules(None, findings, rules).check_escrow(transfers)
     assert (not findings.examples) == is_valid
+
+
+def detach_check(was_wiped=True):
+    """Entry 10 opens a check of node 100's update 7, entry 20 detaches it, and entry 50 finishes the run."""
+    rules = LogRules(SimpleNamespace(was_wiped=lambda _: was_wiped, is_honest=lambda _: True), Findings(), None)
+    rules.audit_rates, rules.holding_steps, rules.finish_index, rules.entry_types = [0.5], 100, 50, {"RunFinished"}
+    opened = entries.CheckOpened(b"check", 100, 0, 7, b"task")
+    for rules.entry_index, event in [(10, opened), (20, entries.CheckProgress(b"check", 100, b"", True, False, True))]:
+        rules.add_audits(msgspec.msgpack.decode(encode(entries.AuditOutcomes([event]))))
+    return rules
+
+
+@pytest.mark.parametrize("was_wiped", [True, False])
+def test_independent_checker_allows_no_detachment_for_an_intact_honest_worker(was_wiped):
+    assert (not detach_check(was_wiped).findings.examples) == was_wiped
+
+
+@pytest.mark.parametrize(
+    ("sequence", "entry_index", "expected_state"), [(8, 19, "pending"), (8, 20, "final"), (7, 20, None)]
+)
+@pytest.mark.parametrize("state", ["pending", "final"])
+def test_independent_checker_holds_only_the_credit_before_a_detachment(sequence, entry_index, expected_state, state):
+    rules = detach_check()
+    update = Update(100, sequence, 3, entry_index, False, 100, 1)
+    LedgerRules(rules.observations, rules.findings, rules).check_update(update, state)
+    assert (not rules.findings.examples) == (state == expected_state)
+
+
+@pytest.mark.parametrize(
+    ("credit", "entry_index", "expected_rules"), [(2, 40, []), (3, 40, ["rule 5"]), (6, 50, []), (7, 50, ["rule 6"])]
+)
+def test_independent_checker_counts_detached_credit_as_neither_stake_nor_final(credit, entry_index, expected_rules):
+    rules = detach_check()
+    rules.updates, rules.training_times = [SimpleNamespace(node_id=100, step=1, price=1)], {1: 0.0, 2: 1.0}
+    rows = [(5, 9, "unearned", "pending"), (30, 6, "unearned", "pending"), (entry_index, credit, "pending", "final")]
+    keys = ("entry_index", "credit", "source", "target")
+    transfers = [dict(zip(keys, row, strict=True), node_id=100, step=3) for row in rows]
+    IncentiveRules(None, rules.findings, rules).check_escrow(transfers)
+    assert [rule.partition(":")[0] for rule in rules.findings.examples] == expected_rules

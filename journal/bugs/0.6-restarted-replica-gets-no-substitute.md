@@ -14,7 +14,7 @@
 | The restarted replica repeats its own hop | Its update would lack the forward receipt, which is what a forger wants |
 | A signed release in the reply to `CheckHop` | The predecessor may know only the former address |
 
-A cheater can release a hop that it has forwarded. It earns nothing for it, as when it returns the gradient and submits no update.
+A cheater can release a hop that it has forwarded. It earns nothing for it, and [can do so only at the start of a session](0.6-v-hops-1-released-hops-go-unreported.md).
 
 **Cost.** Two small messages, and one refused repair, which delays the gradient by 3 s.
 

@@ -116,3 +116,12 @@ def test_hop_with_a_dead_first_successor_and_an_aborted_second_awaits_its_gradie
     network.run_until(timeout_s=130.0)
     assert network.message_counts["Abort"] >= 2 and not list_phases(first)
     assert network.list_saved_batches() == ([[0]] * 3 if has_forwarded else [[]] * 3)
+
+
+def test_replica_that_releases_a_hop_of_its_current_session_is_reported(tmp_path):
+    """A granted repair reports no failure, so a cheater could delay each of its microbatches and keep its traffic."""
+    network, middle = start_microbatch(tmp_path, max_staleness=16)
+    network.members[2][middle.node_id].join_step = -1  # The hop has version 0.
+    middle.machine.state.close_hop(middle.machine.state.open_hops[0])
+    network.run_until(lambda: not list_phases(network.nodes[100]), timeout_s=600.0)
+    assert [item.successor_id for item in network.nodes[200].machine.exchange.take_failures()] == [middle.node_id]

@@ -50,6 +50,7 @@ class Member:
     core_shares: dict[str, float] = field(default_factory=dict)
     pipeline: PipelineReport = field(default_factory=PipelineReport)
     release: str = ""
+    join_step: int = 0  # the latest saved step at the start of the session
     max_connection_count: int = 0  # 0 is no limit
     # AdmissionControl
     submitted: dict[int, SubmittedUpdate] = field(default_factory=dict)  # unresolved, by sequence

@@ -107,6 +107,8 @@ class GrantTable:
         ):
             return ClaimReply()
         if (original := self._members.get(original_id)) and original.is_reachable:
+            if grant.version > original.join_step:  # No restart explains the loss, so the predecessor must report it.
+                return ClaimReply()
             query = self._queries.setdefault((original_id, grant.batch_id), HopQuery(grant.version))
             if not query.is_released:  # The predecessor repeats a refused repair.
                 stage.send(original_id, QueryHop(grant.batch_id))

@@ -53,7 +53,9 @@ class Roster:
             self.remove_member(node_id, "restarted")
         if node_id not in self._members:
             account = stage.state.get_holder_account(node_id)
-            self._members[node_id] = Member(contact, host_id, account, incarnation, stage.now)
+            self._members[node_id] = Member(
+                contact, host_id, account, incarnation, stage.now, join_step=stage.state.step
+            )
             self._wiring.record_session(node_id)
         member = self._members[node_id]
         member.heard_time, member.is_confirmed, member.release = stage.now, False, release

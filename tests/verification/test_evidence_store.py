@@ -101,6 +101,28 @@ def test_evidence_of_a_check_that_the_latest_backup_has_open_is_kept_and_pins_no
     assert count_files(swarm) == 0
 
 
+@pytest.mark.parametrize("is_checked", [False, True])
+def test_restart_keeps_no_evidence_for_a_backup_that_was_made_during_the_stop(swarm, is_checked):
+    pass_check_after_backup(swarm) if is_checked else create_task(swarm)
+    (store := restart_store(swarm)).backup_steps = [150]
+    for step in (200, 210):
+        apply_retention(store, step, resolved_sequence=1)
+    assert count_files(swarm) == store.bundle_count == 0
+
+
+@pytest.mark.parametrize("is_answered_late", [False, True])
+def test_evidence_of_a_check_that_was_open_during_a_stop_and_its_backup_outlasts_restarts(swarm, is_answered_late):
+    task, store = create_task(swarm), get_store(swarm)
+    store.backup_steps = [-5]
+    apply_retention(store, 1, checked_ids=[task.get_evidence_id()])
+    for first_step, checked_ids in ((100, [task.get_evidence_id()] * is_answered_late), (200, [])):
+        (store := restart_store(swarm)).backup_steps = [50]
+        apply_retention(store, first_step, resolved_sequence=1, checked_ids=checked_ids)
+        for step in (first_step + 1, first_step + 10):
+            apply_retention(store, step, resolved_sequence=1)
+    assert swarm.verify(task).outcome == "passed"
+
+
 def test_backup_keeps_no_unchecked_evidence(swarm):
     pass_check_after_backup(swarm, is_sampled=False)
     assert count_files(swarm) == 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Sequence
@@ -235,21 +236,22 @@ class EvidenceStore:
             for evidence_id, bundle in list(self._bundles.items()):
                 if bundle.is_checked:
                     bundle.last_step = max(bundle.last_step, message.step + FAILOVER_STEPS)
-                    bundle.was_checked = True
                 bundle.is_checked, bundle.is_for_restore = evidence_id in checked_ids, False
                 bundle.needs_tiles = evidence_id in message.contributed_ids
                 if not (bundle.needs_tiles or evidence_id in self._updates or evidence_id in message.screened_ids):
                     bundle.tiles = None
+                if bundle.check_end_step is not None:
+                    bundle.check_end_step = min(bundle.check_end_step, message.step + FAILOVER_STEPS + 1)
                 if bundle.is_checked:
-                    bundle.needs_sync = True
+                    bundle.needs_sync, bundle.check_end_step = True, math.inf
                 elif (
                     evidence_id not in message.screened_ids
                     and message.step > self._held_steps.get(evidence_id, -2)
                     and bundle not in self._syncing_passes
                     and (message.step > bundle.last_step or self._round_ids.get(evidence_id) in abandoned_ids)
                 ):
-                    steps = range(bundle.key.step - 1, bundle.last_step + 1)  # A tile's key has its unsaved step.
-                    bundle.is_for_restore = bundle.was_checked and any(step in steps for step in self.backup_steps)
+                    start, end = bundle.key.step - 1, bundle.check_end_step  # A tile's key has its unsaved step.
+                    bundle.is_for_restore = end is not None and any(start <= step < end for step in self.backup_steps)
                     if not bundle.is_for_restore:
                         self._release_bundle(bundle)
 
@@ -264,6 +266,16 @@ class EvidenceStore:
             if bundles := self._list_unsynced_bundles():
                 await asyncio.to_thread(self._sync_bundles, bundles)
                 await self._delete_released_files()
+            if self.backup_steps:
+                await self._write_check_steps()
+
+    async def _write_check_steps(self) -> None:
+        """A later process could otherwise not tell which bundles a backup needs, and would have to keep them all."""
+        bundles = self._list_bundles()
+        steps = {item.key.evidence_id: item.check_end_step for item in bundles if item.check_end_step is not None}
+        if steps != self._files.check_steps:
+            with contextlib.suppress(OSError):  # The next call tries again.
+                await asyncio.to_thread(self._files.write_check_steps, steps)
 
     async def _delete_released_files(self) -> None:
         released, self._released = [bundle for bundle in self._released if bundle.path], []

@@ -19,6 +19,7 @@ from swarmpipe.storage.blob_directory import BlobDirectory
 from swarmpipe.storage.mapped_chunks import MAX_HEAP_BYTES
 
 RECORDS_DIRECTORY_NAME = "records"
+CHECK_STEPS_FILE_NAME = "check-steps"
 
 
 class BundleKey(msgspec.Struct, frozen=True, array_like=True):
@@ -44,7 +45,7 @@ class Bundle:
     last_step: int  # After this step, the bundle is released unless the supervisor lists it.
     needs_sync: bool = False  # The bundle belongs on disk.
     is_checked: bool = False
-    was_checked: bool = False
+    check_end_step: float | None = None  # From this saved step on, it has no open check. None if it never had one.
     is_for_restore: bool = False  # It is kept only because a backup has its check open.
     is_synced: bool = False
     has_failed_sync: bool = False
@@ -87,6 +88,8 @@ class EvidenceFiles:
 
     def __init__(self, directory: Path) -> None:
         self._files = BlobDirectory(directory / RECORDS_DIRECTORY_NAME)
+        self._check_steps_path = directory / CHECK_STEPS_FILE_NAME
+        self.check_steps: dict[bytes, float] = {}  # By evidence id, the values of Bundle.check_end_step in that file.
         self._lock = threading.Condition()
         self._reference_counts: Counter[Path] = Counter()
         self._synced_paths: dict[bytes, Path] = {}  # by the root of a whole blob in the file
@@ -114,6 +117,11 @@ class EvidenceFiles:
                 unused_paths, bundle.shared_paths, bundle.path = bundle.list_paths(), shared_paths, path
         finally:
             self._release_paths(unused_paths)
+
+    def write_check_steps(self, check_steps: dict[bytes, float]) -> None:
+        """Raises OSError. Only a later restore of a backup needs the file, so it is not synced."""
+        files.write_atomically(self._check_steps_path, [encode(check_steps)])
+        self.check_steps = check_steps
 
     def release_bundle(self, bundle: Bundle) -> None:
         """Delete the files that only this bundle refers to."""
@@ -184,6 +192,8 @@ class EvidenceFiles:
         """Return the bundles of earlier processes, the complete ones last, and delete the damaged files."""
         shared_roots: dict[Bundle, list[bytes]] = {}
         sources: dict[bytes, tuple[Blob, Path]] = {}  # by root
+        with contextlib.suppress(OSError, ProtocolError):
+            self.check_steps = decode(self._check_steps_path.read_bytes(), dict[bytes, float])
         for packed in filter(None, map(self._files.get_verified, self._files.list_roots())):
             path = self._files.get_path(packed.root)
             try:
@@ -195,6 +205,7 @@ class EvidenceFiles:
             sources.update({blob.root: (blob, path) for blob in blobs if has_all_chunks(blob)})
             bundle = Bundle(index.key, blobs, index.last_step, needs_sync=True, is_checked=True, path=path)
             bundle.recipe, bundle.needs_tiles = index.recipe, True
+            bundle.check_end_step = self.check_steps.get(index.key.evidence_id)
             shared_roots[bundle] = index.shared_roots
         for bundle, roots in shared_roots.items():
             for root in filter(sources.__contains__, roots):

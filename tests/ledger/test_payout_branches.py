@@ -1,7 +1,10 @@
 """Labs that continue copies of one log pay no credit twice, although none has the others' payouts."""
 
+import errno
+import os
 import random
 import re
+import shutil
 from collections import Counter
 from pathlib import Path
 
@@ -11,7 +14,8 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.replica import iterate_entries
 from swarmpipe.runtime.errors import UnavailableError
-from tests.cli.commands import capture_command, get_error
+from swarmpipe.storage.files import LOCK_FILE_NAME
+from tests.cli.commands import capture_command, get_error, run_command
 from tests.ledger.paying_lab import PayingLab, read_csv
 from tests.ledger.run_log import check_credit_rules
 
@@ -135,6 +139,47 @@ def test_unusable_state_directory_is_refused_before_the_payout_is_logged(branche
     monkeypatch.setenv("XDG_STATE_HOME", __file__)
     assert "XDG_STATE_HOME" in get_error(*branches.first.get_payout_command())
     assert not branches.first.state.ledger.payouts.items
+
+
+@pytest.mark.parametrize("fault", ["directory", "lock file"])
+def test_unwritable_directory_of_the_copies_is_refused_before_the_payout_is_logged(branches, fault):
+    branches.first.pay_budget()
+    (directory,) = Path(os.environ["XDG_STATE_HOME"]).glob("swarmpipe/payouts/*")
+    shutil.rmtree(directory)
+    if fault == "directory":
+        directory.symlink_to("/proc/self")  # Root would ignore a file mode.
+    else:
+        (directory / LOCK_FILE_NAME).mkdir(parents=True)
+    assert "XDG_STATE_HOME" in get_error(*branches.first.get_payout_command())
+    assert len(branches.first.state.ledger.payouts.items) == 1
+
+
+def test_inaccessible_directory_of_another_operator_stops_no_payout(branches, monkeypatch, tmp_path):
+    def deny_access(function):
+        def call_function(path, *arguments, **options):
+            if "other-home" in str(path):
+                raise PermissionError(errno.EACCES, "Permission denied")
+            return function(path, *arguments, **options)
+
+        return call_function
+
+    (directory := tmp_path / "other-home/payouts").mkdir(parents=True)
+    run_command(*branches.first.get_payout_command(path=directory / "first.csv"))
+    branches.first.save_step(branches.first.create_work(100, [2]))
+    with monkeypatch.context() as patch:
+        for name in ("stat", "scandir", "listdir"):
+            patch.setattr(os, name, deny_access(getattr(os, name)))
+        assert branches.first.pay_budget() == {"a": (2, "100.00")}
+
+
+def test_interrupted_payout_whose_file_is_given_can_be_reprinted_after_later_ones(branches):
+    interrupt_payout(lab := branches.first, "before_commit", entries.PayoutWritten)
+    get_error(*(command := lab.get_payout_command()))
+    lab.before_commit = lambda _: None
+    lab.save_step(lab.create_work(100, [2]))
+    assert lab.pay_budget("100", "--last-payout", command[-1]) == {"a": (2, "100.00")}
+    run_command("ledger", "payout", "lab:1", "--reprint=1", "--output", path := lab.create_output_path())
+    assert path.read_bytes() == command[-1].read_bytes() and not check_credit_rules(lab)
 
 
 def test_lossless_restore_of_an_upgraded_run_covers_the_paid_steps(tmp_path, monkeypatch):

@@ -5,6 +5,7 @@ The user's state directory keeps a copy of each payout, so that the comparison d
 
 import contextlib
 import os
+import tempfile
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.reports.payout_files import PaidTotals, read_payout
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
-from swarmpipe.storage.files import create_directory, lock_directory, write_durably
+from swarmpipe.storage.files import LOCK_FILE_NAME, create_directory, lock_directory, write_durably
 
 
 def get_payee(state: RunState, account: str) -> str:
@@ -70,14 +71,17 @@ class PayoutHistory:
         """Raise UserError if paid lacks the payout of a file, other than one with own_data."""
         try:
             create_directory(self._directory)
+            with (self._directory / LOCK_FILE_NAME).open("ab"), tempfile.TemporaryFile(dir=self._directory):
+                pass  # add_copy needs both, and runs only after the payout is logged.
         except OSError as error:
             raise UserError(
-                f"{self._directory} must keep a copy of each payout, but cannot be created ({error.strerror}); set "
+                f"{self._directory} must keep a copy of each payout, but cannot be written ({error.strerror}); set "
                 "XDG_STATE_HOME to a writable and permanent directory"
             ) from error
         numbers: dict[Path, int] = {}
-        for directory in [*self._other_directories, self._directory]:
-            for path in sorted(filter(Path.is_file, directory.glob("*.[cC][sS][vV]"))):
+        # Unlike Path.is_dir and Path.is_file, these functions skip the directories of other users.
+        for directory in filter(os.path.isdir, [*self._other_directories, self._directory]):
+            for path in sorted(filter(os.path.isfile, directory.glob("*.[cC][sS][vV]"))):
                 with contextlib.suppress(UserError, OSError), path.open("rb") as file:
                     if b"checksum" in file.readline() and path.read_bytes() != own_data:  # An export can be large.
                         numbers |= {} if is_covered(totals := self.read_totals(path), paid) else {path: totals.number}

@@ -80,6 +80,8 @@ def make_payout(
     rows = divide_budget(sum_earned_credit(state)[0], paid.rows, budget, minimum)
     terms = currency, decimal_count, budget, minimum, str(path)
     payout = Payout(paid.number + 1, state.entry_count, state.step, time.time(), *terms)
+    if is_unconfirmed and any(_is_file_of(statements, book.items[-1], item) for item in given):
+        commit_entries([PayoutWritten(logged.number)])
     parts = _split_rows(rows)
     commit_entries([PayoutLogged(payout, index, index == len(parts) - 1, part) for index, part in enumerate(parts)])
     _write_file(state, payout, rows, path, history)

@@ -186,6 +186,16 @@ def test_accusation_of_later_work_is_replayed_although_both_parties_had_a_flag_o
     assert [(node_id, message.task) for node_id, message in harness.sent] == [(REFEREE_ID, accusation.task)]
 
 
+@pytest.mark.parametrize("step_count", [4, ACCUSATION_STEPS - 4])
+def test_accusation_of_an_update_from_soon_after_the_overturn_is_replayed(step_count):
+    overturn_new_flag(harness := Harness(audit_rate=1.0))
+    harness.restart_member()
+    harness.save_step(step_count)
+    auditor_id, accusation = lose_accusation(harness, open_update_check)
+    harness.audits.handle(auditor_id, accusation)
+    assert [(node_id, message.task) for node_id, message in harness.sent] == [(REFEREE_ID, accusation.task)]
+
+
 @pytest.mark.parametrize(("check_id", "expected_void"), [(b"check", 1 + 2), (b"", 1 + 2 + 4 + 8)])
 def test_overturn_leaves_void_only_the_disputed_updates(tmp_path, monkeypatch, check_id, expected_void):
     """A flag without a check_id is of 0.6.0, whose transfers must not change."""

@@ -13,6 +13,8 @@ from swarmpipe.protocol.audit_messages import (
     AccusationRepeated,
     AuditAssignment,
     AuditReport,
+    ReceiptTask,
+    UpdateTask,
     Verdict,
 )
 from swarmpipe.protocol.contact import REFEREE_ID
@@ -39,7 +41,8 @@ class RepeatedAccusations:
         assignment = create_assignment(stage, signed.compute_id(), task, self._members[sender_id].contact, 0.0)
         if message.seed != assignment.seed or task.node_id not in state.nodes or state.is_convicted(task.node_id):
             return
-        min_step = state.step - ACCUSATION_STEPS  # An accuser keeps its copy no longer.
+        has_version = isinstance(task, UpdateTask | ReceiptTask)
+        min_step = state.step - (0 if has_version else ACCUSATION_STEPS)  # An accuser keeps its copy no longer.
         if any(precedes_overturned_flag(state, node_id, task, min_step) for node_id in (task.node_id, sender_id)):
             return  # The operator may have overturned the flag of this very accusation.
         task.statement.verify_signature(state.nodes[task.node_id].public_key)

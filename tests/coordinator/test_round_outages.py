@@ -181,3 +181,38 @@ def test_aggregator_that_leaves_before_its_exact_sum_is_suspended_unless_many_do
     stage.members[112].handle_seed = lambda _: partition_members(stage, absent_ids)
     assert 112 not in list_aggregator_ids(stage.save_steps()[0])
     assert stage.list_offenses() == expected
+
+
+def test_colluders_that_leave_together_during_their_duty_are_suspended_after_three_rounds(stage):
+    """They are absent from too few steps for a suspension of their sessions."""
+    for _ in range(3):
+        for node_id in ABSENT_IDS:
+            stage.members[node_id].handle_plan = lambda plan: None
+        start_round(stage)
+        partition_members(stage, ABSENT_IDS)
+        stage.save_steps()
+        for node_id in ABSENT_IDS:
+            del stage.members[node_id].handle_plan
+            stage.members[node_id].register()
+        stage.save_steps(3)
+    assert stage.list_offenses() == {(node_id, "aggregating") for node_id in ABSENT_IDS}
+
+
+def test_delay_of_a_departed_auditor_counts_against_neither_its_subject_nor_the_next_auditor(stage, monkeypatch):
+    assignments, failures = intercept_assignments(stage), []
+    lengthen_rounds(monkeypatch, 2.0)
+    monkeypatch.setattr(
+        stage.supervisor.offenses,
+        "record_outcome",
+        lambda activity, node_id, has_failed, partner_id=None: has_failed and failures.append((activity, node_id)),
+    )
+    start_round(stage)
+    stage.prepare_record(timeout_s=0.8)
+    first_count = len(assignments)
+    assert REFEREE_ID not in dict(assignments)
+    for node_id in dict(assignments):
+        stage.supervisor.roster.remove_member(node_id, "disconnected")
+    for node_id, assignment in assignments[first_count:]:
+        stage.members[node_id].handle_assignment(assignment)
+    assert SUBJECT_ID in list_aggregator_ids(stage.save_steps()[0])
+    assert not [item for item in failures if item[0] in ("auditing", "keeping_tiles")]

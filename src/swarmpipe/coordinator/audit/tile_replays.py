@@ -119,6 +119,7 @@ class Replay(Check):
             self.transfer_s += replays.get_state_transfer_s(self.statements.values())
         self.cancel_peer()
         self._auditor, self.has_fixed_peer, self.first_peer_id, self.is_redrawn = None, False, 0, True
+        self.is_late = False  # Otherwise the departed peer's delay would count against the next one and the subject.
         replays.table.end_attempt(self)
         replays.table.start_attempts(self.node_id)
 

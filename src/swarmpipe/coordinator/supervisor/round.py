@@ -261,7 +261,10 @@ class Round:
         if isinstance(phase, Aggregating) and node_id in phase.awaited_counts:
             del phase.awaited_counts[node_id]
             is_moved = stage.state.nodes[node_id].stage_index != stage.stage_index
-            if not (is_moved or member.is_isolated or self._has_outage()):
+            is_excused = is_moved or member.is_isolated
+            if not is_excused and self._has_outage():  # Colluders can leave together, so the failure is scored.
+                self._failed_ids.add(node_id)
+            elif not is_excused:
                 self._offenses.suspend_node("aggregating", node_id, "it left during its duty")
         elif isinstance(phase, Prepared) and not phase.tally.is_proven:
             self.phase = Storing(phase.tally, stage.now + self._timeout_s)

@@ -6,12 +6,13 @@
 
 **Cause.** It replaced its index and deleted the former builds only after it had copied the new ones.
 
-**Fix.** If the disk refuses a new release, the portal stops serving the former one and deletes it, which usually makes room. After a further failure it retries once a minute.
+**Fix.** If the copy of a new release fails, the portal stops serving the former one and deletes it, which usually makes room. After a further failure of the disk or the hash, it retries once a minute.
+The first fix covered only errors of the disk, so the withdrawn build stayed if the lab stopped during the copy, or the store's build was damaged.
 
 **Rejected.** Serving the new metadata without its builds would spend each worker's four downloads of the day.
 
-**Cost.** While no release fits, nobody can install, and workers keep their builds.
+**Cost.** Until the copy succeeds, nobody can install, and workers keep their builds.
 
 **Test.** `tests/portal/test_full_portal_disk.py`.
 
-**What remains.** Only the portal's log reports the failure. If the lab stops during the copy, or the store's build is damaged, the former release is still served.
+**What remains.** Only the portal's log reports the failure. A portal that has not read the new index, as during an outage, cannot know of the withdrawal.

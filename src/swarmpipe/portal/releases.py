@@ -55,8 +55,8 @@ class ReleaseMirror:
                 self.error = ""
             except (UnavailableError, OSError, ProtocolError) as error:
                 self.error = f"cannot copy the latest release: {error}"
-                if isinstance(error, OSError) and index and self._index not in (None, index):
-                    # The latest release may withdraw the served one, whose builds also take the space that it needs.
+                if index and self._index not in (None, index):
+                    # The latest release may withdraw the served one, whose builds may take the space that it needs.
                     self._index = None
                     self._delete_files(index.build_names)
                 elif not isinstance(error, UnavailableError):  # Another download would fail in the same way.

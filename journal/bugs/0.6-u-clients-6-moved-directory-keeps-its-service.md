@@ -12,4 +12,5 @@
 
 **Test.** `tests/volunteer/test_install_directory.py`.
 
-**What remains.** A directory that 0.6.0 installed has no such record until its next installation, so its former unit must be deleted by hand.
+**What remains.** A directory that 0.6.0 installed has no such record until its next installation, so its former unit must be deleted by hand (`tests/known_bugs/test_moved_service.py`).
+Its files do not name the former path. Removing every service whose directory is absent was rejected, since that includes another installation on an unmounted disk.

@@ -56,3 +56,29 @@ def test_service_of_another_installation_at_the_former_path_stays(tmp_path, old_
 def test_cap_whose_byte_count_overflows_is_refused(old_directory):
     command = "volunteer", "install", INVITE, "--directory", old_directory
     assert "--max-disk-gb" in get_error(*command, "--max-disk-gb=1e308")
+
+
+def test_directory_from_another_home_leaves_the_default_service_of_this_home(tmp_path, old_directory, monkeypatch):
+    for home in (tmp_path / "other", tmp_path / "own"):
+        monkeypatch.setenv("HOME", str(home))
+        run_command("volunteer", "install", INVITE, "--directory", home / ".swarmpipe")
+    run_command("volunteer", "uninstall", "--directory", (tmp_path / "other/.swarmpipe").rename(tmp_path / "moved"))
+    assert list_service_directories(tmp_path / "own") == [".swarmpipe"]
+
+
+def test_former_target_of_a_linked_default_directory_leaves_the_service_of_the_present_one(tmp_path, old_directory):
+    for name in ("first", "second"):
+        (tmp_path / name).mkdir()
+        (tmp_path / ".swarmpipe").unlink(missing_ok=True)
+        (tmp_path / ".swarmpipe").symlink_to(tmp_path / name)
+        run_command("volunteer", "install", INVITE, "--directory", tmp_path / ".swarmpipe")
+    run_command("volunteer", "uninstall", "--directory", tmp_path / "first")
+    assert sorted(list_service_directories(tmp_path)) == ["old", "second"]
+
+
+@pytest.mark.parametrize("text", ['{"name": "../user/other", "directory": "/absent"}', '{"name": 1, "directory": 2}'])
+def test_damaged_record_removes_no_other_service(tmp_path, old_directory, text):
+    (other_path := tmp_path / ".config/systemd/user/other.service").touch()
+    (old_directory / "volunteer/service.json").write_text(text)
+    run_command("volunteer", "uninstall", "--directory", old_directory)
+    assert list(tmp_path.rglob("*.service")) == [other_path]

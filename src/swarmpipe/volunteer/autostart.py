@@ -15,6 +15,7 @@ from swarmpipe.runtime.errors import UserError
 from swarmpipe.storage.files import write_durably
 from swarmpipe.volunteer.state_files import VolunteerFiles, read_optional_text, read_options
 
+DEFAULT_SERVICE_NAME = "swarmpipe-worker"
 RESTART_DELAY_S = 300
 LAUNCHD_EXIT_TIMEOUT_S = 3600  # from SIGTERM to SIGKILL; a drain of 20b takes up to 6 steps of several minutes
 WINDOWS_RUN_KEY = r"Software\Microsoft\Windows\CurrentVersion\Run"
@@ -24,9 +25,8 @@ MAX_WINDOWS_COMMAND_LENGTH = 260
 class Service(ABC):
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()
-        is_default = self.directory == (Path.home() / ".swarmpipe").resolve()
-        suffix = "" if is_default else f"-{hashlib.sha256(os.fsencode(self.directory)).hexdigest()[:8]}"
-        self.name = f"swarmpipe-worker{suffix}"
+        is_default = self.directory == _get_default_directory().resolve()
+        self.name = DEFAULT_SERVICE_NAME if is_default else _get_hashed_name(self.directory)
         # Neither imports from the working directory. A build is isolated, and `pip install` may need the user site.
         self.arguments = [
             "-I" if sys.flags.isolated else "-P",
@@ -166,14 +166,26 @@ def record_service(directory: Path) -> None:
 
 def uninstall_former_service(directory: Path) -> None:
     """Remove the service of the path from which directory has moved, unless another installation has that path."""
-    files = VolunteerFiles(directory)
-    with contextlib.suppress(UserError, KeyError):  # The record is damaged or absent.
-        record = read_options(files.service)
-        service = create_service(Path(record["directory"]))
-        is_replaced = service.directory != directory.resolve() and VolunteerFiles(service.directory).autostart.exists()
-        if record["name"] != create_service(directory).name and not is_replaced:
-            service.name = record["name"]
+    with contextlib.suppress(UserError, KeyError, TypeError):  # The record is damaged or absent.
+        record = read_options(VolunteerFiles(directory).service)
+        name, paths = record["name"], [Path(record["directory"])]
+        if name == DEFAULT_SERVICE_NAME:  # Every home has this name, and the record may come from another one.
+            paths.append(_get_default_directory())
+        elif name != _get_hashed_name(paths[0]):
+            return
+        service = create_service(directory)
+        other_paths = {path.resolve() for path in paths} - {service.directory}
+        if name != service.name and not any(os.path.exists(VolunteerFiles(path).autostart) for path in other_paths):
+            service.name = name
             service.uninstall()
+
+
+def _get_default_directory() -> Path:
+    return Path.home() / ".swarmpipe"
+
+
+def _get_hashed_name(directory: Path) -> str:
+    return f"{DEFAULT_SERVICE_NAME}-{hashlib.sha256(os.fsencode(directory)).hexdigest()[:8]}"
 
 
 def _write_registration(path: Path, content: bytes) -> None:

@@ -5,14 +5,15 @@ from unittest import mock
 
 import pytest
 
+from swarmpipe.audit.sampling import Sampler
 from swarmpipe.referee.stages import StageCopy
 from swarmpipe.replication.stored_steps import MissingStepError
-from tests.known_bugs.marks import mark_open
+from tests.known_bugs.marks import mark_open, require_setup
 from tests.testbed.honest_cases import start_honest_case
 from tests.testbed.test_audit_route_cases import record_exits
 from tests.testbed.test_held_checks import wait_until_held
 from tests.testbed.test_honest_pay_cases import CHECKED_RUN, wait_for_open_check
-from tests.testbed.test_lost_checkpoints import delete_checkpoints
+from tests.testbed.test_lost_checkpoints import delete_checkpoints, release_steps
 
 
 @pytest.mark.known_bug
@@ -39,3 +40,22 @@ def test_worker_that_cannot_download_what_its_check_needs_is_paid(tmp_path, monk
         case.world.start_machine(machine)
         case.advance_time(90.0)
     assert (errors, case.state.ledger.get_balance(case.get_node(machine).node_id).has_overdue_check) == ([], False)
+
+
+@pytest.mark.known_bug
+@mark_open("K37: a worker that has the evidence of a pass cannot tell that no referee will ever load its step")
+def test_worker_whose_checked_passes_need_a_released_step_earns_new_credit(tmp_path, monkeypatch):
+    monkeypatch.setattr(Sampler, "sample_work", lambda *_: False)
+    monkeypatch.setattr(Sampler, "sample_contributions", lambda *_: {})
+    monkeypatch.setattr(Sampler, "sample_receipt", lambda _, __, records: records[0].backward)
+    with start_honest_case(tmp_path, CHECKED_RUN | {"snapshot_steps": 2}, has_trusted_invite=False) as case:
+        record_exits(case, machine := delete_checkpoints(case))
+        case.wait_for_steps(10)
+        release_steps(monkeypatch, case.state.step - 8)
+        credit = case.get_credit(machine)
+        for _ in range(2):  # The owner starts it again if it has exited.
+            if not machine.is_running:
+                case.world.start_machine(machine)
+            case.advance_time(60.0)
+        require_setup(case.get_credit(machine).held, "held credit")
+    assert case.get_credit(machine).pending > credit.pending

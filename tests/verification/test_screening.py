@@ -3,6 +3,7 @@
 import pytest
 
 from swarmpipe.audit.sampling import ALARM_RATE
+from swarmpipe.coordinator.audit.screening import MAX_OPEN_SCREENS
 from swarmpipe.protocol.audit_messages import MAX_OPEN_TASKS, ReceiptTask, ScreenTask, UpdateTask
 from swarmpipe.protocol.contact import REFEREE_ID
 from swarmpipe.runlog.entries import TrainingEnded
@@ -67,6 +68,27 @@ def test_every_node_is_screened_at_least_every_few_steps(settings, expected_step
         steps += [step] * len(harness.report_all("passed"))
         harness.save_step()
     assert steps == expected_steps
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(("unmatched_count", "expected_count"), [(0, 0), (2, 2), (20, MAX_OPEN_SCREENS)])
+def test_each_receipt_that_no_update_has_adds_a_screen_of_a_later_receipt(unmatched_count, expected_count, restarts):
+    """The node submits only true hops, so the screens of its updates pass."""
+    harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=0.0, max_staleness=2)
+    harness.save_step()
+    for step in range(4):
+        harness.submit()
+        for _ in range(unmatched_count * (step == 0)):
+            harness.consume_receipt(harness.sign_receipt())
+        harness.report_all("passed")
+        if restarts:
+            harness.restart_member()
+        harness.save_step()
+    screen_count = 0
+    for _ in range(10):
+        harness.consume_receipt(harness.sign_receipt())
+        screen_count += len(harness.report_all("passed"))
+    assert screen_count == expected_count
 
 
 @pytest.mark.parametrize(("drift", "error", "is_suspect"), [(0.5, 0.7, False), (0.5, 0.9, True), (0.2, 0.6, True)])

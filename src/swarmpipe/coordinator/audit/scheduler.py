@@ -407,6 +407,8 @@ class AuditScheduler:
             or (edges.is_second_gradient(item) and self._is_retained(item.signed.signer_id, item.step))
         ]
         unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
+        for item in unmatched:
+            self._screens.handle_unmatched_receipt(item.signed.signer_id)
         candidates = list(filter(edges.is_conflict, unmatched))
         for item in filter(edges.is_equivocation, candidates):
             if edges.has_other_path(item):

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import statistics
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -83,6 +83,7 @@ class Screens:
         self._table = table
         self.log = log
         self._due_steps: dict[tuple[int, type], int] = {}  # by node id and statement type
+        self._extra_screen_counts: Counter[int] = Counter()  # By node id, this many of its next receipts are screened.
         self._drifts: deque[tuple[int, int, float]] = deque(maxlen=DRIFT_SAMPLE_COUNT)  # subject, screener and error
 
     def offer_update(self, signed: Signed, header: UpdateHeader, records: Sequence[HopRecord]) -> None:
@@ -103,6 +104,14 @@ class Screens:
             is_backward = signed.verify(Receipt, stage.state.nodes[signed.signer_id].public_key).is_backward
             forward, backward = (None, [signed]) if is_backward else (signed, [])
             self._open_screen(ScreenTask(stage.stage_index, signed, stage.state.step, forward, backward), Receipt)
+
+    def handle_unmatched_receipt(self, node_id: int) -> None:
+        """No screen of an update covers a receipt that the node never submits, so one of its next receipts is screened.
+
+        The unmatched one is some steps old, and a restart deletes the output that its screen would read.
+        """
+        if not self._stage.config.pipeline.has_long_passes:  # Those get a screen of a receipt in every step.
+            self._extra_screen_counts[node_id] = min(MAX_OPEN_SCREENS, self._extra_screen_counts[node_id] + 1)
 
     def list_screens(self, node_id: int) -> list[Screen]:
         return [check for check in self._table.list_checks(node_id) if isinstance(check, Screen)]
@@ -159,6 +168,8 @@ class Screens:
         stage, config = self._stage, self._stage.config.verification
         if not config.screening or len(self.list_screens(node_id)) >= MAX_OPEN_SCREENS:
             return False
+        if statement_type is Receipt and self._extra_screen_counts[node_id]:
+            return True
         excess_rate = self.log.sampler.get_rate(node_id, math.ceil(hop_count)) - config.audit_rate
         rate = max(hop_count / config.screen_interval_hops, excess_rate)
         return stage.state.step >= self._due_steps.get((node_id, statement_type), 0) or stage.random.random() < rate
@@ -168,6 +179,8 @@ class Screens:
         screen = Screen(self, task, max(MIN_TIMEOUT_S, TIMEOUT_STEPS * stage.state.step_interval_s))
         if screen.task_id in self._table.checks:
             return
+        if statement_type is Receipt and self._extra_screen_counts[node_id]:
+            self._extra_screen_counts[node_id] -= 1
         if stage.config.pipeline.has_long_passes:
             self._due_steps[node_id, statement_type] = stage.state.step + 1
         else:  # The screen of an update covers its receipts too.

@@ -18,7 +18,7 @@ The waits for one node have a budget of one interval in 64 steps, and those for 
 
 **Failed attempt.** Suspending a node whose screens are often unserved remains, but was too slow by itself. The figures "before" include it.
 
-**Open.** In runs of 100 s, the margin is small. Seed 9500031, the only failure among 52 new seeds, ended 0.027 nats above its control. With the check table of 0.6.0 it ends 0.006 above, and is a regular test; I did not bisect the change. The forger of seed 20350, which withholds its evidence, still enters 11 steps (`tests/known_bugs/test_bounded_damage.py`).
+**Open.** In runs of 100 s, the margin is small. Seed 9500031, the only failure among 52 new seeds, ended 0.027 nats above its control. With the check table of 0.6.0 it ends 0.006 above, and is a regular test; I did not bisect the change. [Its forgeries were not screened](0.6-unsubmitted-receipts-escape-screens.md). The forger of seed 20350, which withholds its evidence, still enters 11 steps (`tests/known_bugs/test_bounded_damage.py`).
 With rounds that start during timely screens, which was not kept, 9300351 and 9400767 ended at 0.024 and 0.022, although each saved at most one step less than its control.
 
 **What cannot be fixed.** An update is stale if its suspect is not cleared by its last cutoff. Until the verdict, the supervisor cannot tell a slow honest suspect from a forger that delays its evidence.

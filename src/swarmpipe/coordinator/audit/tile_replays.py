@@ -317,12 +317,13 @@ class TileReplays:
         self._omitted_ids.update(self._challenges)
 
     def list_rejected_ids(
-        self, aggregator_ids: Collection[int], connected: Collection[Member], round_s: float
+        self, aggregator_ids: Collection[int], connected: Collection[Member], awaits_majority: bool, round_s: float
     ) -> set[int]:
         """End the attempts that delay the save, and return the aggregators whose tiles are omitted.
 
         round_s is the round's duration without replays, which move and compute about as much. An attempt gets at most
         that long while most replays have passed, and otherwise the schedule's timeout. A peer must be one of connected.
+        With awaits_majority, the replays of most of the stage get that timeout too, since the round fails without them.
         """
         stage, timeout_s = self.stage, self.plan.schedule.timeout_s
         replays = [replay for node_id in sorted(aggregator_ids) for replay in self._replays[node_id]]
@@ -335,6 +336,7 @@ class TileReplays:
         are_few = len(parties) <= max_count or bool(set.intersection(*parties))
         tiles = zip(stage.layout.tiles, self.plan.tiles, strict=False)
         pending_count = sum(tile.size for tile, duty in tiles if duty.aggregator_id in subject_ids)
+        are_few &= not (awaits_majority and 2 * pending_count > stage.layout.parameter_count)
         # No single aggregator is worth a longer wait than a repetition of the round.
         is_dispensable = len(subject_ids) == 1 or 2 * pending_count <= stage.layout.parameter_count
         connected_ids = {member.node_id for member in connected}

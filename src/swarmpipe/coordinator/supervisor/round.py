@@ -111,14 +111,16 @@ class Round:
         first_round: "Round | None" = None,
         timeout_count: int = 0,
         previous_aggregation_s: float = 0.0,
+        is_retry: bool = False,
     ) -> None:
         """assignments is empty if no update is admitted. A flag has abandoned first_round, which this one repeats.
 
-        timeout_count earlier rounds of this step have failed after their timeout.
+        timeout_count earlier rounds of this step have failed after their timeout. With is_retry, one has failed at all.
         """
         self.stage = stage
         self._members = members
         self._offenses = offenses
+        self._is_retry = is_retry
         self.step = stage.state.next_step
         self.replicas = {member.node_id: member for member in replicas}
         self.admissions = admissions
@@ -407,7 +409,8 @@ class Round:
         round_s = self.phase_times.setdefault("proven_s", elapsed_s)
         # An auditor that lacks only the tiles of departed aggregators is not cut off.
         connected = self._list_supplied_replicas(i for i in self.statements if self._get_owner_id(i) in self.replicas)
-        if rejected_ids := self.replays.list_rejected_ids(owner_ids, connected, round_s):
+        awaits_majority = self._is_retry and stage.now < self.deadline
+        if rejected_ids := self.replays.list_rejected_ids(owner_ids, connected, awaits_majority, round_s):
             stage.emit("tiles_rejected", step=self.step, aggregator_ids=sorted(rejected_ids))
             self._failed_ids |= self.replays.unserved_ids & self.replicas.keys()
             self._reported = {

@@ -301,6 +301,7 @@ class StageSaver:
                 first_round,
                 self._timeout_count,
                 self._aggregation_s,
+                is_retry=bool(self._failed_contributors),
             )
         self._repetition.handle_round_started()
         # The leader schedules the next cutoff from _scheduled_time, so a late round would shorten the next step.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/store/test_oversized_objects.py`. The same condition for a bucket has no test.
+**Test.** `tests/store/test_oversized_objects.py`, for a directory and a bucket.

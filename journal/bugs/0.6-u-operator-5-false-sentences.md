@@ -17,6 +17,6 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_restore_messages.py`. The overturn's text has none.
+**Test.** `tests/cli/test_restore_messages.py` and `tests/ledger/test_overturn_command.py`.
 
 **What remains.** Open: after two such restores, the first lab's invites reach nothing, and `invite import` takes them for usable. The log does not record an invite's addresses, and no fix was attempted. `tests/known_bugs/test_outdated_invites.py` shows it. A restore still reports an unproven store as "not fenced", although it has the marker.

@@ -60,3 +60,28 @@ def test_replacement_counts_beside_the_replaced_directory(lab):
     shutil.rmtree(lab.coordinators[2])
     output = run_command(*lab.get_restore_command(source=lab.lab))
     assert "with every entry" in output and "The old lab is fenced" in output
+
+
+@pytest.mark.parametrize("old_name", ["coordinator-0.old", "coordinator-.old"])  # sorted after and before the copy
+def test_copy_that_the_coordinator_has_moved_to_counts_beside_its_old_directory(lab, old_name):
+    shutil.copytree(lab.coordinators[0].rename(lab.lab / old_name), moved := lab.coordinators[0])
+    mark_original(moved / "store")
+    with contextlib.closing(ObjectDirectory(moved / "store")) as directory:
+        directory.write_object("later", 1, b"")
+    copy_cursor(moved, lab.coordinators[1])
+    shutil.rmtree(lab.coordinators[2])
+    assert "with every entry" in run_command(*lab.get_restore_command(source=lab.lab))
+
+
+def test_two_current_directories_with_one_key_are_no_majority(lab):
+    mark_original(shutil.copytree(lab.coordinators[0], lab.lab / "coordinator-0-new") / "store")
+    shutil.rmtree(lab.coordinators[1]), shutil.rmtree(lab.coordinators[2])
+    assert "1 of its 3 directories" in get_error(*lab.get_restore_command(source=lab.lab))
+
+
+def test_refusal_names_both_directories_that_contradict_each_other(lab):
+    copy_cursor(create_replacement(lab, lab.root / "replacement"), lab.coordinators[1])
+    with contextlib.closing(ObjectDirectory(lab.coordinators[0] / "store")) as directory:
+        directory.save_cursor(LabDirectory.open(lab.coordinators[1]).credentials.peer.node_id, Cursor(1, 1))
+    error = get_error(*lab.get_restore_command(source=lab.lab))
+    assert f"{lab.coordinators[0] / 'store'} or {lab.coordinators[1] / 'store'} is incomplete or old" in error

@@ -151,27 +151,32 @@ async def _open_directory(directory: Path, stack: AsyncExitStack) -> Source:
     for path in (store_paths := list_store_directories(directory)):
         if (path.parent / AUTHORITY_FILE).read_bytes() != node.credentials.authority_pem:
             raise UnusableSourceError(f"{path.parent} belongs to another lab than {node.path}")
-    current_paths = select_current_directories(_find_node_ids(store_paths))
+    node_ids = _find_node_ids(store_paths)
+    current_paths = {node_ids[path]: path for path in select_current_directories(node_ids)}.values()  # one for each
     source.directories = {path: path in current_paths and is_original(path) for path in store_paths}
     source.quorum_size = len(description.coordinators) // 2 + 1
     if (count := sum(source.directories.values())) < source.quorum_size:
         source.doubt = f"{count} of its {len(description.coordinators)} directories are here, complete and original"
         if copy_paths := [path for path in source.directories if not is_original(path)]:
             source.doubt += f" ({copy_paths[0]} is a copy, or no coordinator of this release has run on it)"
-        elif old_paths := [path for path in store_paths if path not in current_paths]:
-            source.doubt += f" ({old_paths[0]} is incomplete or old, or its coordinator has another directory)"
+        elif old_paths := [str(path) for path in store_paths if path not in current_paths]:
+            names = " or ".join(old_paths)  # An old directory can discount a current one.
+            source.doubt += f" ({names} is incomplete or old, or its coordinator has another directory)"
     return source
 
 
 def _find_node_ids(store_paths: list[Path]) -> dict[Path, int]:
-    """Return the coordinator of each store directory. Of one coordinator's, only that with the latest key remains."""
+    """Return the coordinator of each store directory. Of one coordinator's, only those with the latest key remain.
+
+    Originals precede copies. A coordinator that has moved to a copy has two originals, which only cursors distinguish.
+    """
     peers = {}
     for path in store_paths:
         with contextlib.suppress(UserError):
             peers[path] = Credentials.load(path.parent).peer
-    sorted_paths = sorted(peers, key=lambda path: (peers[path].generation, is_original(path)))
-    latest_paths = {peers[path].node_id: path for path in sorted_paths}
-    return {path: node_id for node_id, path in latest_paths.items()}
+    ranks = {path: (peer.generation, is_original(path)) for path, peer in peers.items()}
+    max_ranks = {peers[path].node_id: ranks[path] for path in sorted(peers, key=ranks.__getitem__)}
+    return {path: peer.node_id for path, peer in peers.items() if ranks[path] == max_ranks[peer.node_id]}
 
 
 async def _find_live_doubt(client: AdminClient) -> str:

@@ -24,7 +24,6 @@ from swarmpipe.runtime.tasks import map_concurrently
 from swarmpipe.storage.archive import Archive
 from swarmpipe.store.base import DamagedObjectError, LostObjectError, Store, require_object
 from swarmpipe.transport.certificates import AUTHORITY_FILE
-from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX, parse_verdict_key
 
 T = TypeVar("T")
 
@@ -111,6 +110,8 @@ async def map_with_progress(
 
 async def list_later_verdict_keys(store: Store, entry_count: int) -> list[str]:
     """Return the verdicts that follow a log of entry_count entries. Another history may reuse their node ids."""
+    from swarmpipe.verification.evidence_keys import VERDICTS_PREFIX, parse_verdict_key  # It imports numpy.
+
     keys = await store.list_keys(VERDICTS_PREFIX)
     return [key for key in keys if (flag := parse_verdict_key(key)) and flag.entry_count > entry_count]
 

@@ -16,4 +16,4 @@ those that no cutoff needs: in seed 9200002 they took 5.6 s, while the awaited g
 **Test.** `tests/worker/test_return_time.py`, and all eight seeds in `tests/testbed/test_simulation.py`, with unchanged bounds.
 
 **It returned with seed 9300535,** when new messages shifted the draws. The window grows towards the critical batch, here from 6 to 11 microbatches, on the assumption that a step has one window. At `max_staleness=1` it has two, so that bound is now halved.
-Of seven draws of that scenario, two had failed the bound and none does now, but those two first meet it after 91 and 116 s of 140 (simulated). The margin stays small. The effect on the goodput at that setting was not measured.
+Of seven draws of that scenario, two had failed the bound and none does now, but those two first meet it after 91 and 116 s of 140 (simulated). **That only moved the draw:** in an independent review, 16 new draws passed with and without it, after 61 s on average. The margin stays small. The effect on the goodput at that setting was not measured.

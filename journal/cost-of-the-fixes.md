@@ -28,6 +28,10 @@ No difference exceeds the spread of the runs. The demo has one flag, one coordin
 | A restore of 2,000 entries | 4.7 to 6.0 s instead of 3.3 to 3.9 (measured) | [restore-needs-proof](restore-needs-proof.md) |
 | Opening a store directory | 1.3 s for 100,000 files instead of 1 ms (measured) | leads-2 |
 | The memory and disk that a `20b` worker must have | 8.7 and 40 GB instead of 6.9 and 28 (estimates) | limits-9 |
+| Exact sums of sampled tiles | A save of 59 s instead of 52, and 0.9% of the goodput, with 40 replicas (simulated once) | K13 |
+| A GPU's kernels run twice | 2.9 times the card's work, and 0.3% of the goodput at 40 Mbps (projected) | K25 |
+| A flag waits for repeated passes, so that their hops are paid | A mean step of 169 s instead of 150 with faults (measured, one pair of unequal runs) | [its file](bugs/0.6-flag-leaves-expiring-hops-unpaid.md) |
+| A stored state reads its shared chunks back | 9 GB every 7.5 hours after five months of `20b` (projected) | [its file](bugs/0.6-r-state-lead-shared-damaged-chunk.md) |
 
 ## Short steps
 

@@ -7,7 +7,7 @@
 **Cause.** Each class of peers had up to 0.25 s of input in an iteration of the event loop, and a read of the log takes ten iterations. With backlogs of handshakes and of requests, a read exceeded `LAB_TIMEOUT_S`.
 The coordinators and all supervisor hosts then ended their sessions, and those workers dialled again.
 
-**Fix.** A class has at most 0.06 s.
+**Fix.** Handshakes and the portal have at most 0.06 s. The table is of a first fix, which gave every class that bound and [starved a busy supervisor](0.6-v-blame-4-short-iterations-end-sessions.md).
 
 Each cell is one run of `python -m benchmarks.lab_cost.returns --host-count 6 --starve N` on four cores of a shared machine: the workers that had been admitted after 150 s.
 
@@ -22,8 +22,8 @@ A repetition with the fix admitted all in 74 s. With 24 supervisor hosts it took
 
 **Failed attempt.** The limit on registrations makes the expected failure pass, but gained nothing. It would also delay a failover with two frozen coordinators by 5 s, so it was not kept.
 
-**Cost.** A process whose own work takes long iterations reads less input in each. That was not measured with thousands of working nodes.
+**Cost.** A process whose own work takes long iterations completes fewer handshakes in each.
 
-**Test.** `test_backlogs_of_all_classes_leave_the_time_for_a_read_of_the_log` in `tests/transport/test_input_backlog.py`.
+**Test.** `test_backlog_of_handshakes_leaves_the_time_for_a_read_of_the_log` in `tests/transport/test_input_backlog.py`.
 
-**What remains.** At 0.05 cores, processes still stop serving at times. Each waiting worker still dials every coordinator, which `tests/known_bugs/test_registration_overload.py` shows.
+**What remains.** At 0.05 cores, processes still stop serving at times, and backlogs of workers and of the lab together can still delay a read beyond its timeout. Each waiting worker still dials every coordinator, which `tests/known_bugs/test_registration_overload.py` shows.

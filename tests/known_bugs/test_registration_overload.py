@@ -9,8 +9,9 @@ import contextlib
 import pytest
 
 from swarmpipe.protocol.session_messages import Register
-from swarmpipe.runtime.timeouts import MAX_BACKOFF_S
+from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S, MAX_BACKOFF_S
 from tests.transport.network import Network, wait_until
+from tests.transport.test_input_backlog import measure_iterations_s
 from tests.worker.test_session import start_coordinator, start_session
 
 
@@ -34,3 +35,10 @@ def test_worker_does_not_multiply_its_load_on_slow_coordinators(tmp_path):
 
     network.run(run_case)
     assert 1 <= len(connections) <= 2
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="K63: workers and the lab each get 0.25 s of an iteration"
+)
+def test_backlogs_of_all_classes_leave_the_time_for_a_read_of_the_log(monkeypatch):
+    assert measure_iterations_s(monkeypatch, ["anonymous", "worker", "coordinator"]) < LAB_TIMEOUT_S / 2

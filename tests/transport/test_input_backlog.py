@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import time
 
+from swarmpipe.coordinator.supervisor.service import STALL_THRESHOLD_S
 from swarmpipe.runtime.timeouts import LAB_TIMEOUT_S
 from swarmpipe.transport import input_scheduler
 from swarmpipe.transport.connection import DEAD_SWEEP_COUNT
@@ -49,14 +50,14 @@ def test_connection_with_unread_input_is_acknowledged_and_stays_open(network):
     network.run(run_case)
 
 
-def test_backlogs_of_all_classes_leave_the_time_for_a_read_of_the_log(monkeypatch):
-    """A read takes ten iterations, and each has other work of 0.1 s. The clock counts jobs and iterations."""
+def measure_iterations_s(monkeypatch, roles, other_work_s=0.1):
+    """Return the duration of ten iterations, each with other_work_s. The clock counts jobs and iterations."""
     finished_jobs, iteration_times = [], []
-    monkeypatch.setattr(time, "perf_counter", lambda: JOB_S * (len(finished_jobs) + 10 * len(iteration_times)))
+    monkeypatch.setattr(time, "perf_counter", lambda: JOB_S * len(finished_jobs) + other_work_s * len(iteration_times))
 
     async def run_case():
         schedulers = input_scheduler.create_input_schedulers()
-        for index, role in itertools.product(range(PEER_COUNT), ("anonymous", "worker", "coordinator")):
+        for index, role in itertools.product(range(PEER_COUNT), roles):
             queue = input_scheduler.InputQueue()
             queue.scheduler, queue.peer_key = schedulers[role], index
             queue.submit_job(finished_jobs.append, b"", None)
@@ -65,4 +66,14 @@ def test_backlogs_of_all_classes_leave_the_time_for_a_read_of_the_log(monkeypatc
             await asyncio.sleep(0)
 
     asyncio.run(run_case())
-    assert len(finished_jobs) > 100 and iteration_times[-1] - iteration_times[0] < LAB_TIMEOUT_S / 2
+    assert len(finished_jobs) > 40
+    return iteration_times[-1] - iteration_times[0]
+
+
+def test_backlog_of_handshakes_leaves_the_time_for_a_read_of_the_log(monkeypatch):
+    assert measure_iterations_s(monkeypatch, ["anonymous"], other_work_s=0.4) < LAB_TIMEOUT_S
+
+
+def test_backlog_of_workers_counts_as_a_stall_of_their_supervisor(monkeypatch):
+    """The sleep between two ticks takes at least two iterations."""
+    assert 2 * measure_iterations_s(monkeypatch, ["worker"]) / 10 > STALL_THRESHOLD_S

@@ -23,9 +23,10 @@ TURN_S = 0.005  # A turn ends after the first message that finishes beyond it.
 MAX_TURN_STEP_COUNT = 128  # of records and fragments; it bounds the handlers that a turn defers to a later iteration
 ITERATION_S = 0.02  # of waiting input, in each iteration of the event loop
 LATENESS_FACTOR = 4  # If the rest of an iteration takes longer, waiting input gets this multiple of its duration.
-# Each class's input makes the others late, so iterations would grow without this limit. A read of the log takes ten,
-# and must end well within LAB_TIMEOUT_S while all four classes have a backlog, or the node ends all its sessions.
-MAX_ITERATION_S = 0.06
+# Each class's input makes the others late, so iterations would grow without this limit. A read of the log takes ten.
+# With less, a supervisor's backlog stays below its STALL_THRESHOLD_S, and unread heartbeats end the workers' sessions.
+MAX_ITERATION_S = 0.25
+MAX_ANONYMOUS_ITERATION_S = 0.06  # With more, a backlog of handshakes makes a read of the log exceed LAB_TIMEOUT_S.
 HEAD_START_S = 0.02  # A peer that has been quiet gets this much time before those that keep the node busy.
 OPENING_TURN_COUNT = 8  # They cover a handshake and the first requests.
 MAX_STALL_S = 0.05  # A turn is charged about this much at most beyond its CPU time: the process may be suspended.
@@ -39,10 +40,11 @@ class TimeLimit(NamedTuple):
 class ClassLimits(NamedTuple):
     peer: TimeLimit
     total: TimeLimit
+    max_iteration_s: float = MAX_ITERATION_S
 
 
 # Without a certificate, and during an inbound handshake, a peer is a network address.
-ANONYMOUS_LIMITS = ClassLimits(TimeLimit(0.25, 1.0), TimeLimit(0.5, 0.1))
+ANONYMOUS_LIMITS = ClassLimits(TimeLimit(0.25, 1.0), TimeLimit(0.5, 0.1), MAX_ANONYMOUS_ITERATION_S)
 WORKER_LIMITS = ClassLimits(TimeLimit(1 / 3, 1.0), TimeLimit(0.8, 1.0))
 LAB_LIMITS = ClassLimits(TimeLimit(0.5, 5.0), TimeLimit(1.0, 5.0))  # One handler may apply a large step of the log.
 
@@ -90,6 +92,7 @@ class InputScheduler:
 
     def __init__(self, limits: ClassLimits) -> None:
         self._peer_limit = limits.peer
+        self._max_iteration_s = limits.max_iteration_s
         self._total = TimeBudget(limits.total)
         self._peers: dict[Hashable, _PeerBudget] = {}
         # Heaps of the peers with waiting input: those within their budget by virtual_time, the others by ready_time.
@@ -106,7 +109,7 @@ class InputScheduler:
         now, peer = time.perf_counter(), self._peers.get(peer_key)
         if peer is not None and (peer.is_scheduled or peer.ready_time > now):
             return False
-        return self._total.ready_time <= now and not self._eligible and self._unscheduled_s < MAX_ITERATION_S
+        return self._total.ready_time <= now and not self._eligible and self._unscheduled_s < self._max_iteration_s
 
     def charge_peer(self, peer_key: Hashable, start_time: float, duration_s: float) -> None:
         peer = self._get_peer(peer_key)
@@ -168,7 +171,7 @@ class InputScheduler:
 
     def _serve_peers(self) -> None:
         now = time.perf_counter()
-        deadline = now + min(max(ITERATION_S, LATENESS_FACTOR * (now - self._timer_time)), MAX_ITERATION_S)
+        deadline = now + min(max(ITERATION_S, LATENESS_FACTOR * (now - self._timer_time)), self._max_iteration_s)
         self._timer, self._timer_time = None, -math.inf  # _start_timer has no effect until the end of this method
         try:
             while self._get_next_time() <= (now := time.perf_counter()) < deadline:

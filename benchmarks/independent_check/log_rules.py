@@ -82,7 +82,7 @@ class LogRules:
                 self.max_staleness, self.stage_count = entry["config"]["max_staleness"], entry["config"]["stage_count"]
                 self.audit_rates, self.holding_steps = [entry["config"]["audit_rate"]], entry["config"]["holding_steps"]
                 self.holding_s = entry["config"].get("holding_s") or math.inf
-                if self.holding_s < math.inf and not entry["config"].get("has_holding_step_limit", True):
+                if self.holding_s < math.inf:
                     self.holding_steps = math.inf
             case "CreditImported":
                 self.add_imported_credit(entry)

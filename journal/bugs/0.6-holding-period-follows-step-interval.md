@@ -10,7 +10,7 @@
 
 **Not chosen.** Deriving `holding_steps` again at each change: the retention of steps follows it, and falls to 64 steps once it exceeds 2,048.
 
-**Cost.** With steps of exactly `step_interval_s`, credit is final one step later. No release has written `holding_s`, so their logs give the same transfers. A development build's log [keeps its rule](0.6-v-credit-1-holding-rule-changes-stored-logs.md).
+**Cost.** With steps of exactly `step_interval_s`, credit is final one step later. No release has written `holding_s`, so their logs give the same transfers. A log from a development build that has it can release a stake later than that build did.
 
 **Test.** `test_credit_is_pending_for_72_hours_after_step_interval_s_is_lowered`, moved to `tests/ledger/test_holding_period.py`.
 

@@ -6,8 +6,7 @@
 
 **Cause.** `holding_steps` no longer ended the period, in any run with `holding_s`. That includes every run with the default. Nothing in the log selected the new rule.
 
-**Fix.** `create_config` sets `has_holding_step_limit = false`. A stored configuration lacks the key, and keeps its rule. Both checkers follow.
+**Tried, and undone.** A stored key, `has_holding_step_limit`, selected the former rule for such a log, and the lab's transfers were equal again (measured).
+But `holding_s` and its new rule reach the main branch together. Only development builds in between have written it, so the key would have kept a second rule for ever, for no user's run.
 
-**Cost.** One key, which no run file needs. Lowering `step_interval_s` still shortens the period of a run that such a build created. No release has written `holding_s`.
-
-**Test.** `test_stored_run_whose_holding_steps_end_the_period_keeps_its_ledger`. The lab's transfers are equal again (measured).
+**Result.** No change. Logs of every release have no `holding_s`, and give the same transfers; the review confirmed that with a real lab of 0.6.0.

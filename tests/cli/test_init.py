@@ -38,7 +38,6 @@ def test_template_describes_every_key():
         "initial_weights_roots",
         "initial_weights_metadata",
         "emulated_size_ratio",
-        "has_holding_step_limit",
     }, "update operations/run_template.py"
 
 

@@ -3,7 +3,6 @@
 import pytest
 
 from swarmpipe.config.defaults import create_config
-from swarmpipe.config.run import RunConfig
 from swarmpipe.reports.explanation import list_balance_reasons
 from swarmpipe.runlog import entries
 from swarmpipe.runlog.credit import get_stake
@@ -67,15 +66,3 @@ def test_credit_is_pending_for_72_hours_after_step_interval_s_is_lowered(tmp_pat
     for hour_count in range(73, 76):
         log.save_step(unix_time=START_TIME + hour_count * HOUR_S)
     assert log.get_amounts(100) == (2, 0, 0) and check_credit_rules(log) == []
-
-
-@pytest.mark.parametrize(("is_stored_run", "expected_amounts"), [(True, (2, 0, 0)), (False, (0, 2, 0))])
-def test_stored_run_whose_holding_steps_end_the_period_keeps_its_ledger(tmp_path, is_stored_run, expected_amounts):
-    log = RunLog(tmp_path, list("abcdef"), step_interval_s=DAY_S)  # Each step takes exactly that long.
-    if is_stored_run:
-        values = {key: value for key, value in log.config.get_values().items() if key != "has_holding_step_limit"}
-        log.state.config = RunConfig(values)
-    log.save_step(log.create_work(100, [2]))
-    for _ in range(log.config.verification.holding_steps):
-        log.save_step()
-    assert log.get_amounts(100) == expected_amounts

@@ -415,7 +415,7 @@ class CreditRules:
         held_steps = (self._step if node.flag_step is None else node.flag_step) - work.step
         held_s = (self._parent_training_s if node.flag_step is None else node.flag_training_s) - work.training_s
         settings = self._config.verification
-        is_holding = held_steps < settings.max_holding_steps and held_s < (settings.holding_s or math.inf)
+        is_holding = held_s < settings.holding_s if settings.holding_s else held_steps < settings.holding_steps
         later_credit = math.ceil((node.hop_amount + node.audit_amount) / PRICE_SCALE) - work.total_credit
         is_replaced = later_credit * rate >= 2 * work.credit
         if rate and is_replaced and is_holding:

@@ -56,7 +56,7 @@ def create_config(values: Mapping[str, Any]) -> RunConfig:
         if key not in RUN_KEYS:
             matches = difflib.get_close_matches(key, RUN_KEYS, n=1)
             raise UserError(f"[run] has unknown key {key!r}" + (f"; did you mean {matches[0]!r}?" if matches else ""))
-    preset = {"gradient_dither": GRADIENT_DITHER, "has_holding_step_limit": False, **PRESETS[model]}
+    preset = {"gradient_dither": GRADIENT_DITHER, **PRESETS[model]}
     if "expert_count" in values:
         preset |= {"query_key_norm": True} if values["expert_count"] else {"active_expert_count": 0}
     try:

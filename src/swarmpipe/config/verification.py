@@ -1,7 +1,5 @@
 """The settings of audits and credit."""
 
-import math
-
 import msgspec
 
 from swarmpipe.config.types import Count, Fraction, Positive
@@ -21,8 +19,3 @@ class VerificationConfig(msgspec.Struct, frozen=True, kw_only=True):
     emulated_size_ratio: Positive = 1.0
     holding_steps: Count  # The holding period without holding_s, from which create_config derives it.
     holding_s: Positive | None = None  # of training time. create_config sets it unless holding_steps is given.
-    has_holding_step_limit: bool = True  # holding_steps also limits holding_s. Only a stored run has this default.
-
-    @property
-    def max_holding_steps(self) -> float:
-        return self.holding_steps if self.has_holding_step_limit or not self.holding_s else math.inf

@@ -86,16 +86,16 @@ def list_balance_reasons(state: RunState, node_id: int) -> list[str]:
     if balance.escrow.holds:
         lines.append(_describe_hold(state, node_id))
     elif credit.pending > credit.held:
-        final_step = balance.last_work_step + state.config.verification.max_holding_steps
+        final_step = balance.last_work_step + state.config.verification.holding_steps
         if holding_s := state.config.verification.holding_s:
             remaining_s = max(0.0, balance.last_work_s + holding_s - state.training_s)
             step_s = max(estimate_step_s(state), state.config.optimizer.step_interval_s)
-            final_step = min(final_step, state.step + math.ceil(remaining_s / step_s) + 1)
+            final_step = state.step + math.ceil(remaining_s / step_s) + 1
         if (last_step := state.step if state.has_training_ended else estimate_last_step(state)) is not None:
             final_step = min(final_step, max(state.step, last_step))
         lines.append(
             f"the latest {balance.stake:,} credits are in escrow while the node works; if it stops now, "
-            f"they are final at {_describe_step(state, int(final_step))}"
+            f"they are final at {_describe_step(state, final_step)}"
         )
     for reason, amount in balance.void_credits.items():
         if amount:

@@ -2,7 +2,6 @@
 
 import copy
 import itertools
-import math
 import statistics
 from collections.abc import Iterable, Iterator, MutableMapping, Sequence
 from typing import TypeVar
@@ -172,8 +171,9 @@ class Balance(msgspec.Struct, array_like=True, gc=False):
 
 def has_holding_ended(config: RunConfig, balance: Balance, step: int, parent_training_s: float) -> bool:
     """The training time is that of the parent of step, so a supervisor knows the result before step is saved."""
-    max_steps, holding_s = config.verification.max_holding_steps, config.verification.holding_s or math.inf
-    return step - balance.last_work_step >= max_steps or parent_training_s - balance.last_work_s >= holding_s
+    if holding_s := config.verification.holding_s:
+        return parent_training_s - balance.last_work_s >= holding_s
+    return step - balance.last_work_step >= config.verification.holding_steps
 
 
 def get_stake(config: RunConfig, balance: Balance, step: int, training_s: float) -> int:

@@ -155,6 +155,7 @@ def main():
     directory, lab = options.directory.absolute(), Lab(options.builds_directory.absolute(), options.previous_python)
     (directory / "live").mkdir(parents=True)
     os.chdir(directory / "live")
+    os.environ["XDG_STATE_HOME"] = str(directory / "state")  # `ledger payout` keeps its copies there.
     try:
         if options.store == "s3":
             bucket = S3Server(Path("s3"), range(7500, 7508))

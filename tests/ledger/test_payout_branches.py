@@ -100,6 +100,14 @@ def test_payout_that_was_never_paid_stops_no_other_once_its_copy_is_deleted(bran
     assert len(branches.first.pay_budget()) == 2
 
 
+def test_refusal_dates_the_copy_and_explains_a_rehearsal_before_it_advises_last_payout(branches):
+    branches.restore_lab(branches.first, is_complete=False).pay_budget("100", "--last-payout=none")
+    command = branches.select_lab(branches.first).get_payout_command()
+    os.utime(get_named_file(get_error(*command)), (1.5e9, 1.5e9))
+    explanation, option, _ = get_error(*command).partition("--last-payout")
+    assert option and all(text in explanation for text in ("2017-07-14 02:40 UTC", "payment records", "rehearsal"))
+
+
 def test_payouts_of_two_labs_with_one_number_are_both_deducted(branches):
     paths = []
     for node_id in (100, 101):

@@ -15,6 +15,7 @@ from swarmpipe.protocol.encoding import encode
 from swarmpipe.reports.payout_files import PaidTotals, read_payout
 from swarmpipe.runlog.state import RunState
 from swarmpipe.runtime.errors import UserError
+from swarmpipe.runtime.formatting import format_time
 from swarmpipe.storage.files import LOCK_FILE_NAME, create_directory, lock_directory, write_durably
 
 
@@ -88,8 +89,10 @@ class PayoutHistory:
         if numbers:
             path = max(numbers, key=numbers.__getitem__)
             raise UserError(
-                f"{path} is payout {numbers[path]} of this run, which the log lacks; give it as --last-payout, or "
-                "delete it if it was never paid"
+                f"{path} is payout {numbers[path]} of this run, which the log lacks; the file was written on "
+                f"{format_time(path.stat().st_mtime)}. First compare that date and its amounts with your payment "
+                "records. If nobody has paid it or will, as after a rehearsal, delete it, because deducting it would "
+                "leave its credit unpaid. Otherwise give it as --last-payout"
             )
 
     def add_copy(self, totals: PaidTotals, data: bytes) -> None:

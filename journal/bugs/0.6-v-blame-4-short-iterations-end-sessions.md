@@ -14,7 +14,7 @@
 
 **Fix.** Workers and the lab have 0.25 s again. Handshakes and the portal keep 0.06 s.
 
-**Cost.** K63 keeps only a part of its fix. At 0.08 cores, one run admitted all 5,000 workers in 81 s, and another had not finished after 150 s. With 0.25 s for every class, a run admitted nobody for 60 s.
+**Cost.** K63 keeps only a part of its fix. At 0.08 cores, two runs admitted all 5,000 workers in 81 and 89 s, and a third had not finished after 150 s. With 0.25 s for every class, a run admitted nobody for 60 s.
 The test of the first fix is an expected failure again.
 
 **Test.** `test_backlog_of_workers_counts_as_a_stall_of_their_supervisor`.

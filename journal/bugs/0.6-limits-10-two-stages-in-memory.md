@@ -14,4 +14,6 @@ A move or new settings replace the replica within a worker, and had the same sin
 
 **Cost.** A restart, or the exit after a drain, waits for one job. A replica with new settings can still load its weights while a side job holds the former ones.
 
+No run at that size has since completed the phase after the restore, because of [limits-9](0.6-limits-9-worker-exceeds-planned-memory.md).
+
 **Test.** `tests/volunteer/test_former_stage.py`.

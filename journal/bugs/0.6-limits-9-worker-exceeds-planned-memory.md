@@ -40,6 +40,10 @@ With 202M and a cap 10% above the figure, none exited up to step 3. The worker f
 The estimate allows an aggregator inputs of four contributions. It gets more if fewer than a quarter of the contributors aggregate, or if it must open most inputs of a sketched round.
 States that it fetches from other replicas are outside the budget until they are written. No run had whole stages of `20b`, or enough steps to approach the disk estimate.
 
+**Later runs.** `benchmarks/whole_stages.py` ran with 285M parameters and a cap of 2.45 GB. Two of three runs with a table of peaks had workers above it, at up to 2.53 and 2.68 GB; the third stalled at step 2 ([limits-11](0.6-limits-11-slow-replay-fails-every-round.md)).
+One exit was another bug ([limits-10](0.6-limits-10-two-stages-in-memory.md)). After that fix, a worker still exited at 2.6 GB during ordinary work. That peak was not profiled, and no further fix was tried.
+An aggregator requests all moved states at once, and on a fast link they may wait on the heap for their validation (read in the code).
+
 ## K79 and K80
 
 Both were read and not changed.

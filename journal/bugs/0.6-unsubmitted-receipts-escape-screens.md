@@ -16,7 +16,7 @@ Controls differ with a standard deviation of 0.004, and the failing pair had bot
 
 **Cause.** With short passes, the screen of an update postponed the screen of the node's consumed receipts, on the assumption that the update contains them. A receipt that no update had was then screened with a probability of about 1%, and checked at the node's audit rate.
 
-**Fix.** Each unmatched receipt adds a screen of one of its signer's next receipts, up to `MAX_OPEN_SCREENS`. Long passes already get a screen of a receipt in every step, and are unchanged.
+**Fix.** Each unmatched receipt that is not sampled for a check adds a screen of one of its signer's next receipts, up to `MAX_OPEN_SCREENS`. Long passes already get a screen of a receipt in every step, and are unchanged.
 
 | Option | Why not |
 |---|---|
@@ -26,9 +26,12 @@ Controls differ with a standard deviation of 0.004, and the failing pair had bot
 
 **A wrong guess.** I expected the flag's discard of the optimizer state to be the damage. With the state kept, four runs ended 0.0095 above the controls, against 0.0098 for the same runs without it.
 
+**A first version** added a screen for sampled receipts too. In `tests/testbed/test_escrow_after_faults.py`, whose verifiers are overloaded at `audit_rate = 1`, one node's first credit then became final after nine steps instead of eight (1 of 15 seeds, against none before).
+That test now gets no added screens. Its margin is still small: two of that node's checks stayed open for about 20 s while later ones passed, and I did not find out why.
+
 **Cost.** At most one screen for each unmatched receipt, and four at a time. A run without unmatched receipts is unchanged.
 
-**Test.** `test_each_receipt_that_no_update_has_adds_a_screen_of_a_later_receipt` in `tests/verification/test_screening.py`, and the unchanged seed.
+**Test.** `test_unmatched_receipt_without_a_check_adds_a_screen` in `tests/verification/test_screening.py`, and the unchanged seed.
 
 **What remains.** A forger that computes its next four receipts honestly after each step is found only at the earlier rates. A failover forgets the added screens.
 The simulator's comparison scales all token counts by one ratio of goodputs, so it overstates the excess of a cheater that works only early, here by about 0.003. I left it unchanged.

@@ -71,10 +71,14 @@ def test_every_node_is_screened_at_least_every_few_steps(settings, expected_step
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-@pytest.mark.parametrize(("unmatched_count", "expected_count"), [(0, 0), (2, 2), (20, MAX_OPEN_SCREENS)])
-def test_each_receipt_that_no_update_has_adds_a_screen_of_a_later_receipt(unmatched_count, expected_count, restarts):
+@pytest.mark.parametrize(
+    ("unmatched_count", "is_sampled", "expected_count"),
+    [(0, False, 0), (2, False, 2), (20, False, MAX_OPEN_SCREENS), (2, True, 0)],
+)
+def test_unmatched_receipt_without_a_check_adds_a_screen(unmatched_count, is_sampled, expected_count, restarts):
     """The node submits only true hops, so the screens of its updates pass."""
     harness = Harness(screening=True, screen_interval_hops=10**9, audit_rate=0.0, max_staleness=2)
+    harness.audits.sampler.sample_work = lambda statement, hop_count: is_sampled
     harness.save_step()
     for step in range(4):
         harness.submit()
@@ -84,6 +88,7 @@ def test_each_receipt_that_no_update_has_adds_a_screen_of_a_later_receipt(unmatc
         if restarts:
             harness.restart_member()
         harness.save_step()
+    harness.report_all("passed")
     screen_count = 0
     for _ in range(10):
         harness.consume_receipt(harness.sign_receipt())

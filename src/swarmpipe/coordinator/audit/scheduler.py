@@ -407,8 +407,6 @@ class AuditScheduler:
             or (edges.is_second_gradient(item) and self._is_retained(item.signed.signer_id, item.step))
         ]
         unmatched = [item for item in unmatched if self._is_authentic(item.signed)]
-        for item in unmatched:
-            self._screens.handle_unmatched_receipt(item.signed.signer_id)
         candidates = list(filter(edges.is_conflict, unmatched))
         for item in filter(edges.is_equivocation, candidates):
             if edges.has_other_path(item):
@@ -419,7 +417,13 @@ class AuditScheduler:
             self._offenses.record_outcome("serving_evidence", node_id, has_failed=bool(concealed))
             candidates += concealed
         self._log.changed_ids.update(item.signed.signer_id for item in unmatched)
-        for items in (candidates, [item for item in unmatched if self.sampler.sample_work(item.signed, 1)]):
+        sampled = []
+        for item in unmatched:
+            if self.sampler.sample_work(item.signed, 1):
+                sampled.append(item)
+            else:
+                self._screens.handle_unmatched_receipt(item.signed.signer_id)
+        for items in (candidates, sampled):
             for item in {item.signed.signer_id: item for item in stage.random.sample(items, len(items))}.values():
                 self._log.open_check(Origin(ReceiptTask(item.receipt.stage_index, item.signed)))
 

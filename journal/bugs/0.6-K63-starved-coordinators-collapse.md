@@ -27,3 +27,5 @@ A repetition with the fix admitted all in 74 s. With 24 supervisor hosts it took
 **Test.** `test_backlog_of_handshakes_leaves_the_time_for_a_read_of_the_log` in `tests/transport/test_input_backlog.py`.
 
 **What remains.** At 0.05 cores, processes still stop serving at times, and backlogs of workers and of the lab together can still delay a read beyond its timeout. Each waiting worker still dials every coordinator, which `tests/known_bugs/test_registration_overload.py` shows.
+
+`test_backlog_of_handshakes...` does not show the fix: without it, an independent review measured 4 s against the test's limit of 6. The evidence is the runs above.

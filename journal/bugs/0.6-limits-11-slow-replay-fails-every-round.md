@@ -16,7 +16,7 @@ The timeout doubles after failed rounds, but only if they have reached it, and t
 | Wait in the first round too | A stage with one faulty aggregator of most tiles would wait although a repetition with others is fast |
 | Count every failed round as a timeout | That count also chooses the aggregators after a partition, and a longer timeout does not lengthen a replay's limit |
 
-**Cost.** A second faulty aggregator of most of a stage's tiles delays the same step by one timeout. Only a stage of very few replicas has one.
+**Cost.** After a failed round, one replica that answers no replay can delay that step by one timeout, also as an auditor. An independent review saw 6.5 s instead of 0.9 with 3 to 12 scripted replicas, and no delay with 16.
 
 **What remains.** The first late replay still suspends an honest aggregator for ten steps. The stall was seen once on real processes, and the fix is shown only with scripted members.
 
